@@ -24,6 +24,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Committing across arcs](cross-arc-commit.md)
 - [Which arc to ask last](transaction-schedules.md)
 - [Busy keys, and shortcuts between coordinators](busy-keys.md)
+- [The signer's word](signers-word.md)
 - [Reads past intents](reads-past-intents.md)
 - [Dating a write](dating-a-write.md)
 - [Bounding what a block does and what an app stores](metering.md)

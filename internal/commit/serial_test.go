@@ -149,7 +149,14 @@ func (w *watcher) readAll(names []wire.Name) {
 	}
 }
 
-func TestHistoriesAreStrictlySerializable(t *testing.T) {
+func TestHistoriesAreStrictlySerializable(t *testing.T) { checkHistories(t, false) }
+
+func TestHistoriesOfBusyKeysAreStrictlySerializable(t *testing.T) {
+	require.NotZero(t, checkHistories(t, true), "no arc got a word")
+}
+
+// checkHistories counts the votes that came with a word.
+func checkHistories(t *testing.T, busy bool) (words int) {
 	reached, earlyReads := map[wire.Verdict]int{}, 0
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t, rapid.Uint64().Draw(t, "seed"))
@@ -173,6 +180,9 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 		for n := range rapid.IntRange(2, 14).Draw(t, "requests") {
 			r := drawRequest(t, names, n)
 			history, r.sent = append(history, r), w.now
+			if busy {
+				w.makeBusy(r.ops[w.random.IntN(len(r.ops))].Name)
+			}
 			for _, d := range drivers[rapid.IntRange(0, 2).Draw(t, "first sender"):] {
 				if cancel := w.send(d, r, w.upTo(8*time.Second)); w.random.IntN(3) == 0 {
 					w.After(w.upTo(400*time.Millisecond), cancel)
@@ -202,6 +212,9 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 		require.EqualValues(t, 30, total)
 		var operations []porcupine.Operation
 		earlyReads += len(reader.early)
+		for _, a := range w.arcs {
+			words += len(a.seen) - len(slices.DeleteFunc(a.seen, hasWord))
+		}
 		for _, r := range append(history, reader.early...) {
 			operations = append(operations, porcupine.Operation{Input: r, Call: int64(r.sent), Return: int64(r.settled)})
 		}
@@ -214,4 +227,5 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 	for _, verdict := range []wire.Verdict{wire.VerdictYes, wire.VerdictWait, wire.VerdictRetry, wire.VerdictDuplicate, wire.VerdictCheckFailed} {
 		require.NotZero(t, reached[verdict], "no history reached verdict %d", verdict)
 	}
+	return words
 }

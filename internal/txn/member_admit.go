@@ -16,12 +16,13 @@ func permitsOwner(grant *wire.Grant, t *wire.Txn) error {
 	if t.Acting != nil && *t.Acting != (wire.Acting{}) {
 		return reject(wire.ReasonDenied, "only a member's pass acts as that member")
 	}
-	writesRecord := func(op wire.Op) bool { return IsRecord(op.Name) && !isRead(op.Kind) }
 	if grant.Device != nil && slices.ContainsFunc(t.Ops, writesRecord) {
 		return reject(wire.ReasonDenied, "only the app's own file changes members, rights and accounts")
 	}
 	return nil
 }
+
+func writesRecord(op wire.Op) bool { return IsRecord(op.Name) && !isRead(op.Kind) }
 
 func permitsMember(pass *wire.Acting, t *wire.Txn) error {
 	if problem := memberProblem(pass, t); problem != "" {

@@ -23,7 +23,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	t.Parallel()
 	const vote, replica = "safety/vote.go", "replica/vote.go"
 	const agreement, seats = "TestNoLiarHarmsAgreement", "TestNoLiarSteersOrFreezesSeats"
-	const expiry = "TestNoLiarHastensOrUndoesAnExpiry"
+	const expiry, words = "TestNoLiarHastensOrUndoesAnExpiry", "TestNoLiarGainsByAWord"
 	// A voter's lock, and the commits that it knows of, guard against a wiped voter's timeout and so against any false one.
 	lock, committed := cut{vote, "v.locked.After(base)", alwaysFalse}, cut{vote, "j.block().record.Height <= v.committed", alwaysFalse}
 	rules := []struct {
@@ -50,6 +50,10 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"no ttl counts from the past", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Fast < now.Add(-fastSlack)", alwaysFalse}}},
 		{"no key expires by the future", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Slow > now.Add(MaxEarly-fastSlack)", alwaysFalse}}},
 		{"another quota needs an honest voter", "TestNoLiarExploitsAnOvertakenQuota", search.WrongQuota, []cut{{"roster/quotas.go", "c.Faults()", oneFewer}}},
+		{"a word is signed", words, search.Torn, []cut{{"txn/word.go", "last != nil", alwaysFalse}}},
+		{"no word for a loan", words, search.Perjured, []cut{{"txn/word.go", "op.Kind == wire.OpLend", alwaysFalse}}},
+		{"no word for a payment", words, search.Perjured, []cut{{"txn/word.go", "grant.Acting() == nil", alwaysTrue}, {"txn/word.go", "writesRecord(op)", alwaysFalse}}},
+		{"a word excuses no deadline", words, search.Perjured, []cut{{"txn/vote.go", "p.heard.accepted || p.heard.repeated", orVouched}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal
@@ -70,3 +74,6 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 
 // unchecked is for the call that checks the certificate in Justify.
 const unchecked form = "func() (Cert, error) { if %s { return Cert{certified}, nil }; return %s }()"
+
+// orVouched lets a word stand for a condition.
+const orVouched form = "(%s && p.vouchedFor() || %s)"

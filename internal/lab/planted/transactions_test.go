@@ -36,6 +36,13 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"evidence is from the attempt's arcs", "txn/admit.go", "citesStranger(entry.Evidence, &bodies[i], positions)", alwaysFalse, "TestNoArcSpeaksOfAnAttemptThatHasNoKeyThere"},
 		{"a cohort speaks for its own arc", "txn/admit.go", "p.Result.Arc != cohort.Arc", alwaysFalse, "TestAdmitChecksEvidence"},
 
+		// A false word gains its signer nothing, and nobody else can give one.
+		{"a word is signed", "txn/word.go", "last != nil", alwaysFalse, "TestOnlyTheSignerGivesAWord"},
+		{"a word covers only what lies outside its arc", "txn/word.go", "slices.ContainsFunc(p.others, p.entry.Signed.Last.Contains)", alwaysFalse, "TestAWordCoversNothingInTheArcThatItNames"},
+		{"a member's word does not count", "txn/word.go", "grant.Acting() == nil", alwaysTrue, "TestAWordDoesNotCountWhereThePartsMustBalance"},
+		{"nor one for a loan", "txn/word.go", "op.Kind == wire.OpLend", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},
+		{"nor one for members' records", "txn/word.go", "writesRecord(op)", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},
+
 		// Transactions are isolated.
 		{"locks conflict", "txn/lock.go", "conflicts(c.want.Mode, held.Mode)", alwaysFalse, "TestLocksExcludeEachOther"},
 		{"appends conflict", "txn/lock.go", "a == wire.ModeAppend", alwaysFalse, "TestLocksExcludeEachOther"},

@@ -18,6 +18,8 @@ type Harm string
 const (
 	Forked      Harm = "two histories were committed"
 	WrongAnswer Harm = "an answer was wrong"
+	Torn        Harm = "only a part of a transaction was applied"
+	Perjured    Harm = "a false word gained its signer something"
 	Crashed     Harm = "a peer crashed"
 	Discarded   Harm = "an honest voter gave up its data"
 	Overfilled  Harm = "an app stored more than its quota"

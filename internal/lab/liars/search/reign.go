@@ -69,22 +69,23 @@ const unlockBound = 2 * time.Minute
 // finishTransfers reads the accounts one at a time, so that the client does not finish what locks them.
 func finishTransfers(w *world, _ dice) {
 	var balances [2]int64
-	read := func(arc int) func(*world, func()) {
-		return func(w *world, answered func()) {
-			op := client.Op{Kind: client.OpGet, Key: w.apps.accounts[arc]}
-			w.apps.honest.Client.Do(client.Txn{Ops: []client.Op{op}}, callTimeout, func(reply client.Reply, err error) {
-				if err == nil {
-					balances[arc] = reply.Results[0].Number
-					answered()
-				}
-			})
-		}
-	}
+	read := func(arc int) func(*world, func()) { return w.apps.readBalance(w.apps.accounts[arc], &balances[arc]) }
 	// Transfers are over only once their deadlines are, so the first reads may see one half of a late one.
 	w.expectDone(unlockBound, read(0), read(1))
 	w.Run(unlockBound)
 	w.expectDone(reignBound, read(0), read(1), w.apps.add)
 	if balances[0]+balances[1] != 0 {
 		w.fail(WrongAnswer, "transfers left the accounts at %v", balances)
+	}
+}
+
+func (a *apps) readBalance(key string, balance *int64) func(*world, func()) {
+	return func(_ *world, answered func()) {
+		a.honest.Client.Do(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: key}}}, callTimeout, func(reply client.Reply, err error) {
+			if err == nil {
+				*balance = reply.Results[0].Number
+				answered()
+			}
+		})
 	}
 }

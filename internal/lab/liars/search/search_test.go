@@ -45,6 +45,8 @@ func TestNoLyingCoordinatorKeepsAnArcFromServing(t *testing.T) { expectNothingFo
 
 func TestNoLiarKeepsATransferFromEnding(t *testing.T) { expectNothingFound(t, TwoArcs, 50) }
 
+func TestNoLiarGainsByAWord(t *testing.T) { expectNothingFound(t, Words, 40) }
+
 func TestNoLiarKeepsHoldersBehind(t *testing.T) { expectNothingFound(t, BusySeats, 10) }
 
 func TestNoLiarSteersAVacancy(t *testing.T) { expectNothingFound(t, Vacancies, 20) }

@@ -52,10 +52,12 @@ type world struct {
 	seating
 	capture capture
 	// held are the heights that the liars have asked voters to keep.
-	held    []uint64
-	scrubs  int
-	repairs []func()
-	apps    apps
+	held     []uint64
+	scrubs   int
+	repairs  []func()
+	apps     apps
+	shop     shop
+	perjurer perjurer
 	judge
 	story []string
 }

@@ -1,0 +1,185 @@
+package search
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Words is lying coordinators and lying signers, against the signer's word. The honest app's customers pay into a busy
+// account in the liars' arc, and some of them cannot afford to.
+var Words = &Game{
+	Name: "words", found: foundShop, finish: finishWords, phrases: 4, lies: []time.Duration{3 * time.Second, time.Hour},
+	moves: []move{
+		{"rush", rush, 8}, {"forge words", forgeWords, 6}, {"propose a forged word", proposeForgery, 4}, {"withhold words", withholdWords, 2},
+		{"perjure", perjure, 6}, {"tear", tear, 4}, {"govern", govern, 1}, {"withhold", withhold, 1}, {"pass", passRound, 1},
+	},
+}
+
+const (
+	customers = 8
+	// A rush is long and dense enough for the busy account to go last, on its payers' word.
+	rushPayments, rushGap = 60, 5 * time.Millisecond
+	savings               = 1000
+)
+
+// shop is the honest app's accounts, of which the first is the busy one.
+type shop struct{ accounts []string }
+
+func foundShop(w *world, d dice) {
+	foundReign(w, d, 2)
+	w.shop.accounts = []string{w.apps.accounts[0]}
+	var deposits []client.Op
+	for i := 0; len(deposits) < customers; i++ {
+		if key := fmt.Sprint("customer", i); w.apps.honest.Position(key)>>63 == 1 {
+			w.shop.accounts, deposits = append(w.shop.accounts, key), append(deposits, client.Op{Kind: client.OpAdd, Key: key, Amount: savings})
+		}
+	}
+	if _, err := w.apps.honest.Do(deposits...); err != nil {
+		panic(err) // nobody has lied yet
+	}
+	foundPerjurer(w)
+}
+
+// rush has a client send many payments at once, and perhaps die among them.
+func rush(w *world, d dice) {
+	phone, lives := w.NewApp("honest"), pick(d, "client lives", time.Second, time.Second, rushPayments*rushGap)
+	_, _ = phone.Do(w.apps.transfer(0)...) // it learns the way, if the liars let it
+	w.note("a client begins %d payments, and dies after %v", rushPayments, lives)
+	for i := range rushPayments {
+		amount := anyOf(d, []int64{1, 1, 1, 2 * savings})
+		phone.Go(client.Txn{Ops: []client.Op{
+			{Kind: client.OpAdd, Key: w.shop.accounts[1+i%customers], Amount: -amount, Min: new(int64)},
+			{Kind: client.OpAdd, Key: w.shop.accounts[0], Amount: amount},
+		}})
+		w.Run(rushGap)
+	}
+	w.Run(lives - rushPayments*rushGap)
+	phone.PowerOff()
+}
+
+// forgery says how an overheard vote is changed.
+type forgery string
+
+const (
+	addedWord    forgery = "a word added"
+	movedWord    forgery = "a word for the other arc"
+	graftedWord  forgery = "another request's word"
+	strippedWord forgery = "its word taken off"
+	replayedWord forgery = "no change"
+)
+
+func someForgery(d dice) forgery {
+	return pick(d, "forgery", addedWord, addedWord, movedWord, graftedWord, graftedWord, strippedWord, replayedWord)
+}
+
+// of uses only signatures that have been overheard, of which word is one with a word, or nil.
+func (f forgery) of(entry wire.Entry, word *wire.Signed) wire.Entry {
+	signed, halves := &entry.Signed, ring.Arc{}.Halves()
+	switch {
+	case f == addedWord:
+		signed.Last = &wire.Arc{Arc: halves[0]}
+	case f == movedWord:
+		signed.Last = &wire.Arc{Arc: halves[1]}
+	case f == strippedWord:
+		signed.Last = nil
+	case f == graftedWord && word != nil:
+		signed.Last, signed.Signature, signed.Bodies = word.Last, word.Signature, txn.Bodies([]wire.Entry{entry})
+	}
+	return entry
+}
+
+func (w *world) isHonestVote(entry *wire.Entry) bool {
+	return entry.Step == wire.StepVote && entry.Signed.Grant.Card.App == w.apps.honest.File.Grant.Card.App && len(txn.Positions(&entry.Signed.Txns[0])) > 1
+}
+
+// forgeWords has a liar hand a forgery of each of the honest app's votes to every peer, at once or much later.
+func forgeWords(w *world, d dice) {
+	how, after := someForgery(d), usually(d, "forged after", 0, rtt, 4*time.Second)
+	var word *wire.Signed
+	w.forAWhile(d, reflex{react: func(m overheard) bool {
+		submit, ok := m.message.(*wire.Submit)
+		if !ok || w.Peer(m.from.ID()) != nil {
+			return true
+		}
+		for _, entry := range submit.Entries {
+			if entry.Signed.Last != nil {
+				word = &entry.Signed
+			}
+			if w.isHonestVote(&entry) {
+				forged := &wire.Submit{Position: submit.Position, Cohort: submit.Cohort, Entries: []wire.Entry{how.of(entry, word)}}
+				w.After(after, func() { w.send(w.liars[0], forged, w.Peers...) })
+			}
+		}
+		return true
+	}}, "each vote is handed round after %v, with %s", after, how)
+}
+
+// proposeForgery has a lying coordinator put forgeries of the last votes in a block, and commit that.
+func proposeForgery(w *world, d dice) {
+	how := someForgery(d)
+	var votes []wire.Entry
+	var word *wire.Signed
+	for _, submit := range heardOf[*wire.Submit](w) {
+		for _, entry := range submit.Entries {
+			if w.isHonestVote(&entry) {
+				if votes = append(votes, entry); entry.Signed.Last != nil {
+					word = &entry.Signed
+				}
+			}
+		}
+	}
+	votes = votes[max(len(votes)-rushPayments, 0):]
+	for i := range votes {
+		votes[i] = how.of(votes[i], word)
+	}
+	defer func(muted bool) { w.muted = muted }(w.muted)
+	w.muted = true
+	w.renewFor(w.honest, true)
+	e := w.latest()
+	term, ok := e.ownTerm(w, 0)
+	if !ok {
+		return
+	}
+	w.note("%d votes are proposed with %s", len(votes), how)
+	proof, _ := e.termProof(w, term)
+	cert := e.high
+	for _, entries := range [][]wire.Entry{nil, votes, nil, nil} {
+		p := &wire.Proposal{Cohort: e.ID, Block: child(w, term, e.blockOf(cert)), Certified: cert, Term: proof}
+		p.Block.Entries = entries
+		if cert = e.offer(w, p, w.honest); cert == nil {
+			return
+		}
+	}
+}
+
+// withholdWords has the liars' peers ignore whatever brings a word.
+func withholdWords(w *world, _ dice) {
+	w.note("the liars ignore words")
+	w.reception = func(_ *simring.Peer, _ host.Sender, m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		return !ok || !slices.ContainsFunc(submit.Entries, func(e wire.Entry) bool { return e.Signed.Last != nil })
+	}
+}
+
+// finishWords reads the accounts one at a time, once every deadline has passed.
+func finishWords(w *world, _ dice) {
+	w.Run(unlockBound)
+	var sum int64
+	for _, key := range w.shop.accounts {
+		var balance int64
+		w.expectDone(unlockBound, w.apps.readBalance(key, &balance))
+		sum += balance
+	}
+	if sum != customers*savings {
+		w.fail(Torn, "the accounts hold %d, and began with %d", sum, customers*savings)
+	}
+	w.judgePerjuries()
+}
