@@ -142,7 +142,7 @@ func TestALedgersFloodOnSlowLinesEndsWithItsCause(t *testing.T) {
 	for _, ring := range []simring.Config{homeArcs(2, 7, 2), homeArcs(2, 7, 3)} { // few seeds show it on the faster lines
 		for _, seed := range []uint64{1, 4601, 4604, 4605, 4606, 4607, 4608, 4609, 4610, 4611, 4612, 4613} {
 			ring.World.Seed = seed
-			if (overload{ring, 1, 4, (*loadRig).transfersOfOneAccount, 300}).check(t); t.Failed() {
+			if (overload{ring, 1, 4, (*loadRig).transfersOfOneAccount, 450}).check(t); t.Failed() {
 				return
 			}
 		}
