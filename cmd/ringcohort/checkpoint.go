@@ -155,6 +155,9 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	for arc, bytes := range changes.Rooms {
 		fmt.Println(" ", roomText(arc, bytes))
 	}
+	if changes.Settings != (wire.Settings{}) {
+		fmt.Printf("  raises the settings, for good, to %s\n", settingsText(changes.Settings))
+	}
 	if council := changes.Council; council != nil {
 		fmt.Printf("  changes the council to %d of:\n", council.Threshold)
 		for _, member := range council.Stewards {

@@ -26,6 +26,7 @@ type stewardCommands struct {
 	Dismiss    dismissCommand    `cmd:"" group:"Stewards" help:"Tell peers to hand their arcs over, so that they can be revoked."`
 	Quota      quotaCommand      `cmd:"" group:"Stewards" help:"Set how much an app may store, in a checkpoint."`
 	Room       roomCommand       `cmd:"" group:"Stewards" help:"Let peers take an arc that is far larger than their others."`
+	Raise      raiseCommand      `cmd:"" group:"Stewards" help:"Give the ring more standbys, or wider arcs from now on."`
 	Health     healthCommand     `cmd:"" group:"Stewards" help:"Say how every arc is doing."`
 	Apps       appsCommand       `cmd:"" group:"Stewards" help:"List what each app stores, and its quota."`
 	Recover    recoverCommand    `cmd:"" group:"Stewards" help:"Revive an arc that has lost its super-majority for good."`

@@ -71,13 +71,19 @@ func namesAPeerTwice(sightings []wire.Sighting) bool {
 	return len(named) < len(sightings)
 }
 
-// CheckEnding checks that the cohorts that a block hands over to follow from its reports.
+// CheckEnding checks that the cohorts that a block hands over to follow from its reports. A checkpoint may have raised the
+// number of standbys, and other voters may lack it. So it takes fewer places too, down to those that are filled. See models/settings.pml.
 func CheckEnding(t *identity.Trust, cohort *lineage.Cohort, block *wire.Block) error {
 	if err := checkReports(t, cohort, block.Reports, block.Time); err != nil {
 		return err
 	}
-	if next := Decide(t.Charter().Settings, cohort, block.Reports); next == nil || !slices.EqualFunc(next, block.Next, sameChoice) {
-		return errors.New("the next cohort does not follow from the voters' reports")
+	settings := t.Charter().Settings
+	least := min(int(settings.Standbys), max(int(t.Chain()[0].Charter.Settings.Standbys), len(cohort.Standbys)))
+	for places := int(settings.Standbys); places >= least; places-- {
+		settings.Standbys = uint8(places)
+		if next := Decide(settings, cohort, block.Reports); next != nil && slices.EqualFunc(next, block.Next, sameChoice) {
+			return nil
+		}
 	}
-	return nil
+	return errors.New("the next cohort does not follow from the voters' reports")
 }

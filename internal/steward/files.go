@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -63,6 +64,9 @@ func (s *Steward) Unfinished(path string, recovers ...ring.Arc) (Changes, error)
 		set := identity.Amounts(kind, now.Clauses)
 		maps.DeleteFunc(*amounts, func(id wire.ID, _ uint64) bool { return set[id].Serial >= draft.Checkpoint.Charter.Serial })
 	}
+	if identity.Raise(now.Settings, changes.Settings) == now.Settings {
+		changes.Settings = wire.Settings{}
+	}
 	// The council itself may have changed back since. Its list of changes only grows, and a draft with none cannot be placed.
 	if len(identity.ChangesOf(&draft.Checkpoint.Charter)) == 0 || !slices.Equal(identity.ChangesOf(earlier.Charter()), identity.ChangesOf(now)) {
 		changes.Council = nil
@@ -118,6 +122,7 @@ func (c *Changes) Include(other Changes) {
 			*own = both
 		}
 	}
+	c.Settings = identity.Raise(cmp.Or(c.Settings, other.Settings), other.Settings)
 	if c.Council == nil {
 		c.Council = other.Council
 	}

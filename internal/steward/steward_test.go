@@ -62,6 +62,7 @@ func TestAStewardSignsNoDraftWithSomethingSlippedIn(t *testing.T) {
 		"does not follow": stale,
 		"without proof":   draft(func(c *wire.Charter) { c.Anchors[0].Cohort[0]++ }),
 		"settings":        draft(func(c *wire.Charter) { c.Settings.Voters = 1 }),
+		"in a way that":   draft(func(c *wire.Charter) { c.Settings.Standbys-- }),
 		"leaves out":      draft(func(c *wire.Charter) { c.Revoked = nil }),
 		"far beyond":      draft(func(c *wire.Charter) { c.Serial = 1 << 63 }),
 		"in the future":   draft(func(c *wire.Charter) { c.Issued = c.Issued.Add(24 * time.Hour) }),

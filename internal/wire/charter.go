@@ -21,7 +21,7 @@ type Council struct {
 	Stewards  []Steward `json:"stewards"`
 }
 
-// Settings are the ring-wide choices that a charter fixes.
+// Settings are the ring-wide choices that a charter makes. A checkpoint may raise all but Voters.
 type Settings struct {
 	Voters   uint8 `json:"voters"`
 	Standbys uint8 `json:"standbys"`
@@ -32,7 +32,7 @@ type Settings struct {
 // DefaultSettings are those that a charter gets unless told otherwise.
 var DefaultSettings = Settings{Voters: 19, Standbys: 13, ArcPeers: 64}
 
-// NarrowSettings give a ring four times as many arcs, with fewer holders each. Rings founded by version 0.4 have them.
+// NarrowSettings give a ring four times as many arcs, with fewer holders each. Rings founded by version 0.5 or earlier have them.
 var NarrowSettings = Settings{Voters: 19, Standbys: 7, ArcPeers: 16}
 
 // Anchor is a cohort that the stewards vouch for.

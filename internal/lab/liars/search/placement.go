@@ -220,7 +220,7 @@ func seize(w *world, d dice) {
 			return len(heardOf[*wire.SeatReport](w)) >= before+e.Quorum()-e.Faults() || w.latest() != e
 		})
 	}
-	reports, settings := w.reports(d, accused), w.Peers[0].Trust.Charter().Settings
+	reports, settings := w.reports(d, accused), cmp.Or(w.pretended, w.Peers[0].Trust.Charter().Settings)
 	wanted, eligible := e.Cohort.Cohort, slices.DeleteFunc(e.Members(), func(m wire.Member) bool { return slices.Contains(accused, w.Peer(m.ID)) })
 	for _, p := range pick(d, "accomplices seated", w.far, nil) {
 		eligible = append(eligible, memberOf(p))

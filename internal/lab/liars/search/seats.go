@@ -61,11 +61,15 @@ type seating struct {
 	posing wire.Marks
 	// saidPrivate are the liars that have answered that they accept no connections.
 	saidPrivate []*simring.Peer
+	// pretended, unless it is zero, is what the liars decide their endings by.
+	pretended wire.Settings
 }
 
 // gang is the shape of a game of seats.
 type gang struct {
 	voters, standbys int
+	// raise is how many more standbys a checkpoint may allow.
+	raise int
 	// The dice choose among these percentages of phones, and these counts of liars that have no vote yet.
 	phones, waiting []int
 }
@@ -75,7 +79,7 @@ const allLiars = 100
 // foundGang makes f liars at most near the arc, and any number beyond.
 func foundGang(w *world, d dice, g gang) {
 	voters, standbys, faults := g.voters, g.standbys, g.voters-lineage.QuorumOf(g.voters)
-	inReach, phones := voters+standbys+maxChurn+faults, anyOf(d, g.phones)
+	inReach, phones := voters+standbys+g.raise+maxChurn+faults, anyOf(d, g.phones)
 	peers := simring.Servers(inReach + voters + 2*max(phones-50, 0)) // enough must accept connections
 	for i := range peers {
 		peers[i].NAT = d.IntN(100) < phones && i > 2*faults
