@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -118,43 +117,4 @@ func TestWriteOffSaysThatAVoterAnswersThoughItHasNotSynced(test *testing.T) {
 	}})
 	t := oneLeft(governed{terminal{test, ring.Dir}, ring})
 	t.refused("write-off * --timeout 5s --steward steward"+t.homes(3, 0), "answers, so it is not missing")
-}
-
-// outdatedHost gives no testimony, like version 0.4.
-type outdatedHost struct{ host.Host }
-
-func (h outdatedHost) Send(to host.Addr, m wire.Message) {
-	if _, testifies := m.(*wire.Nominees); !testifies {
-		h.Host.Send(to, m)
-	}
-}
-
-// Four voters of seven are left, with both standbys.
-func TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease(test *testing.T) {
-	test.Parallel()
-	var outdated atomic.Bool
-	ring := peertest.Start(test, peertest.Config{Peers: 9, Voters: 7, Standbys: 2, Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) {
-		if outdated.Load() {
-			options.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine { return build(outdatedHost{h}) }
-		}
-	}})
-	t := governed{terminal{test, ring.Dir}, ring}
-	t.council(ring)
-	t.awaitCheckpoint(100)
-	t.writes("app.json")
-	cohort := t.Founding.Cohorts[0]
-	index := func(m wire.Member) int {
-		return slices.IndexFunc(t.Peers, func(p steward.Member) bool { return p.ID == m.ID })
-	}
-	for _, voter := range cohort.Voters[4:] {
-		require.NoError(t, t.Stop(index(voter)))
-	}
-	outdated.Store(true)
-	for _, standby := range cohort.Standbys {
-		require.NoError(t, t.Restart(index(standby)))
-	}
-	t.run("recover * --steward steward --timeout 3s")
-	t.run("recover order.json --steward bo --timeout 3s")
-	t.run("sign checkpoint.json --steward steward")
-	t.writes("app.json")
 }

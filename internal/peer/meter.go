@@ -47,20 +47,12 @@ func (h Home) openMeter(s *Settings) (*meter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; delete it to count this month's traffic from 0", err)
 	}
-	if clock, err := jsonfile.Read[monthClock](h.path(monthClockFile)); err == nil {
-		saved.monthClock = *clock
+	if apart, err := jsonfile.Read[month](h.path(monthClockFile)); err == nil && saved.Counted.IsZero() { // as version 0.5 kept them
+		saved.Counted, saved.Last = apart.Counted, apart.Last
 	}
 	m := &meter{limit: *s.MonthlyTraffic, firstDay: cmp.Or(s.MonthStarts, 1), month: *saved, lookedAt: time.Now()}
 	m.look(&node.Status{})
 	return m, nil
-}
-
-// saveMonth writes the count first. Beside an older count, a newer clock would hide a renewal.
-func (h Home) saveMonth(m month) error {
-	if err := jsonfile.Write(h.path(monthFile), m, jsonfile.Public); err != nil {
-		return err
-	}
-	return jsonfile.Write(h.path(monthClockFile), m.monthClock, jsonfile.Public)
 }
 
 func billed(status *node.Status) uint64 {
@@ -115,7 +107,7 @@ func (p *Peer) startMeter(log *slog.Logger) {
 			}
 			counted := p.meter.look(new(p.Status()))
 			_ = p.call(func() { p.node.LimitReach(counted.Ceiling) }) // a peer that has failed offers nothing
-			if err := p.home.saveMonth(counted); err != nil {
+			if err := jsonfile.Write(p.home.path(monthFile), counted, jsonfile.Public); err != nil {
 				log.Warn("this month's traffic could not be saved", "why", err)
 			}
 		}

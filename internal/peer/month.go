@@ -25,8 +25,11 @@ type month struct {
 	Start time.Time `json:"start"`
 	Bytes uint64    `json:"bytes"`
 	// Was is the Start that it had before it followed a clock back.
-	Was        time.Time `json:"was,omitzero"`
-	monthClock `json:"-"`
+	Was time.Time `json:"was,omitzero"`
+	// Counted is when it was last added to.
+	Counted time.Time `json:"counted,omitzero"`
+	// Last is the month before the last renewal, in case that was a leap of the clock.
+	Last lastMonth `json:"last,omitzero"`
 	// Limit is the one that Ceiling was worked out for.
 	Limit   uint64  `json:"limit_bytes"`
 	Ceiling float64 `json:"ceiling"`
@@ -36,14 +39,6 @@ type month struct {
 	ShareSeconds float64 `json:"share_seconds"`
 	// ArcShare is that of the widest arc when it last held any.
 	ArcShare float64 `json:"arc_share"`
-}
-
-// monthClock has a file of its own, since version 0.4 refuses a month with a field that it does not know.
-type monthClock struct {
-	// Counted is when the month was last added to.
-	Counted time.Time `json:"counted"`
-	// Last is the month before the last renewal, in case that was a leap of the clock.
-	Last lastMonth `json:"last,omitzero"`
 }
 
 type lastMonth struct {

@@ -92,16 +92,15 @@ func TestALeapUnderARunningPeerRenewsNothing(t *testing.T) {
 	require.EqualValues(t, 95, m.look(&node.Status{}).Bytes)
 }
 
-func TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses(t *testing.T) {
+func TestAMonthThatVersion05KeptInTwoFilesIsWhole(t *testing.T) {
 	home, saved := Home(t.TempDir()), month{Bytes: 7}
-	saved.add(stretch{}, time.Now(), 100, 1)
-	require.NoError(t, home.saveMonth(saved))
-	fields, err := jsonfile.Read[map[string]any](home.path(monthFile))
-	require.NoError(t, err)
-	for name := range *fields {
-		require.Contains(t, []string{"start", "bytes", "was", "limit_bytes", "ceiling", "steady_bytes", "seconds", "share_seconds", "arc_share"}, name)
-	}
+	saved.add(stretch{bytes: 2}, time.Now(), 100, 1)
+	apart := map[string]any{"counted": saved.Counted, "last": saved.Last}
+	saved.Counted, saved.Last = time.Time{}, lastMonth{}
+	require.NoError(t, jsonfile.Write(home.path(monthFile), saved, jsonfile.Public))
+	require.NoError(t, jsonfile.Write(home.path(monthClockFile), apart, jsonfile.Public))
 	m, err := home.openMeter(&Settings{MonthlyTraffic: new(uint64(100))})
 	require.NoError(t, err)
+	require.EqualValues(t, 2, m.month.Bytes)
 	require.EqualValues(t, 7, m.month.Last.Bytes)
 }

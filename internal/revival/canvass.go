@@ -190,12 +190,10 @@ func (c *Canvass) Statements() (statements []wire.Final) {
 	return statements
 }
 
-// Ready counts a revived cohort's voters that state the block which it starts from. One that gave some earlier
-// testimony must have testified again. The others may run version 0.4.
-func (c *Canvass) Ready(revived *lineage.Cohort, earlier []wire.Testimony) (voters int) {
+// Ready counts a revived cohort's voters that have testified, and state the block which it starts from.
+func (c *Canvass) Ready(revived *lineage.Cohort) (voters int) {
 	for _, voter := range revived.Voters {
-		awaited := c.testified[voter.ID] == nil && slices.ContainsFunc(earlier, func(word wire.Testimony) bool { return word.Holder == voter.ID })
-		if final := c.finals[voter.ID]; final != nil && !awaited && final.Tip.Hash() == revived.Previous {
+		if final := c.finals[voter.ID]; final != nil && c.testified[voter.ID] != nil && final.Tip.Hash() == revived.Previous {
 			voters++
 		}
 	}
