@@ -53,13 +53,15 @@ type Config struct {
 	Peers  Peers
 	// Source returns nil for a cohort whose arc this peer does not hold.
 	Source func(cohort wire.Hash) Source
-	// Busy reports whether writes are slowing, so that copies should yield.
+	// Busy reports whether writes are slowing, so that scans should pause.
 	Busy func() bool
-	// Awaits reports whether a lost voter's seat in an arc waits for a peer's copy. It may be nil.
+	// Awaits reports whether a seat in an arc waits for a peer's copy. It may be nil.
 	Awaits func(arc ring.Arc, peer wire.Key) bool
 	// Lacks is how many of its voters' copies an arc needs before it can serve again. It may be nil.
 	Lacks func(arc ring.Arc) int
 	Room  *room.Meter
+	// Line may be nil.
+	Line host.Line
 	// WindowBytes bounds the memory of all copies' fetches, but for one bucket each.
 	WindowBytes uint64
 	// Declared is nil except in the lab.
@@ -88,6 +90,7 @@ type Copier struct {
 	uploadTurn  uint64
 	uploader    *host.Alarm
 	uploading   pace
+	trickle     trickle
 	uploadLimit uint64
 
 	bytesIn, bytesOut uint64

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -306,11 +307,13 @@ func TestUploadsKeepToTheirLimitAndYield(t *testing.T) {
 	for _, c := range []struct {
 		limit, rate uint64
 		busy        bool
-	}{{1 << 20, 1 << 20, false}, {10 << 10, 10 << 10, false}, {0, busyUploadRate, true}} {
+	}{{1 << 20, 1 << 20, false}, {10 << 10, 10 << 10, false}, {0, link.LeastTrickle, true}} {
 		w := newWorld(t, 1, 1, 1)
 		w.fill(1000, 4000)
 		w.peers[0].copier.LimitUpload(c.limit)
-		w.peers[0].busy = c.busy
+		if c.busy {
+			w.peers[0].copier.Wrote()
+		}
 		ideal := timeFor(w.states[1].Bytes(), c.rate)
 		took := w.addPeer(true).mustCopy(2 * ideal)
 		t.Logf("%+v: took %v of an ideal %v", c, took, ideal)

@@ -26,6 +26,8 @@ type reputation struct {
 	// latency is how long its last good piece took, and lastPiece when that came.
 	latency, lastPiece time.Duration
 	gone               bool
+	// trickles is as in its last good piece. It then has one fetch at a time, which waits behind its other receivers'.
+	trickles bool
 }
 
 // strike shuns a holder for a time that doubles. None is shunned for good, since bit rot, a slow
@@ -40,7 +42,14 @@ func (r *reputation) credit(latency time.Duration) {
 }
 
 func (r *reputation) patience(bytes uint64) time.Duration {
+	if r.trickles {
+		return maxPatience
+	}
 	return min(max(minPatience+timeFor(bytes, slowLinkRate), 3*r.latency), maxPatience)
+}
+
+func (r *reputation) windowIsFull() bool {
+	return r.fetches >= minHolderFetches+int(r.growth) || r.trickles && r.fetches > 0
 }
 
 func (v *voter) serves() bool { return !v.gone && v.says(wire.HoldingNow) }
@@ -59,7 +68,7 @@ func (k *Copy) pickHolder(f *fetch) int {
 	for i := range k.voters {
 		seat := (first + i) % len(k.voters)
 		v := &k.voters[seat]
-		if !k.offers(v, f) || direct && v.relayed || now < v.shunnedUntil || v.fetches >= minHolderFetches+int(v.growth) {
+		if !k.offers(v, f) || direct && v.relayed || now < v.shunnedUntil || v.windowIsFull() {
 			continue
 		}
 		if best < 0 || k.drawback(v) < k.drawback(&k.voters[best]) {

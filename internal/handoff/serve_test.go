@@ -202,7 +202,7 @@ func TestAVoterCannotStayNearestToItsEnd(t *testing.T) {
 			holder.copier.Receive(p.sender(), &wire.CopyFetch{Cohort: w.cohort.ID, Height: w.height(), Start: within.Start, End: within.End, Left: left})
 			w.wait(time.Second / 10)
 			require.NotEmpty(t, piece.Data)
-			return !piece.CanWait
+			return piece.Priority == wire.CopyUrgent
 		}
 		renew := func() {
 			holder.copier.Receive(liar.sender(), holdAsk(liar, holder, w.height()))

@@ -14,10 +14,6 @@ const (
 	maxSenderUploads = 16
 	maxFetchKeyBytes = 8 << 10
 	uploadBurst      = 100 * time.Millisecond
-	// While writes are slowing, a holder reads at most busyReadRate bytes a second for copies, and
-	// sends at most busyUploadRate or a quarter of its limit.
-	busyUploadRate = 1 << 20
-	busyReadRate   = 16 << 20
 	// urgentTurns of every urgentTurns+1 go to copies that a seat waits for.
 	urgentTurns = 7
 )
@@ -27,8 +23,11 @@ type upload struct {
 	fetch   *wire.CopyFetch
 	arc     ring.Arc
 	attempt wire.ID
-	urgent  bool
+	// A seated voter's copy never trickles, even if it is not among the urgent ones.
+	urgent, seated bool
 }
+
+func (u upload) forSeat() bool { return u.urgent || u.seated }
 
 // LimitUpload caps the data that this peer sends for others' copies. 0 is no cap.
 func (c *Copier) LimitUpload(bytesPerSecond uint64) { c.uploadLimit = bytesPerSecond }
@@ -57,45 +56,62 @@ func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 	if queued >= maxSenderUploads {
 		return
 	}
-	wait := c.uploading.wait(c.config.Host.Elapsed())
-	if wait == 0 && len(c.uploads) == 0 {
+	now := c.config.Host.Elapsed()
+	if len(c.uploads) == 0 && c.uploading.wait(now) == 0 && c.trickle.wait(now) == 0 {
 		clear(c.lastTurns)
 	}
-	c.uploads = append(c.uploads, upload{to: from, fetch: fetch, arc: arc, attempt: l.question.Nonce, urgent: c.judgeUrgency(s.cohort, from.ID, fetch.Left)})
-	c.uploader.Within(wait)
+	c.uploads = append(c.uploads, upload{
+		to: from, fetch: fetch, arc: arc, attempt: l.question.Nonce,
+		urgent: c.judgeUrgency(s.cohort, from.ID, fetch.Left), seated: s.cohort.Seat(from.ID) >= 0,
+	})
+	c.uploader.Within(c.uploading.wait(now))
 }
 
-// uploadNext serves one fetch of the kind whose turn it is, for the receiver that has gone longest without a piece.
+// uploadNext serves one fetch, if any may go now.
 func (c *Copier) uploadNext() {
-	c.uploadTurn++
-	urgent, next := c.uploadTurn%(urgentTurns+1) != 0, 0
+	now := c.config.Host.Elapsed()
+	if next := c.nextUpload(now); next >= 0 {
+		c.serve(next, now)
+	}
+	if slices.ContainsFunc(c.uploads, upload.forSeat) {
+		c.uploader.Within(c.uploading.wait(now))
+	} else if len(c.uploads) > 0 {
+		c.uploader.Within(max(c.uploading.wait(now), c.trickle.wait(now)))
+	}
+}
+
+// nextUpload is a fetch of the kind whose turn it is, for the receiver that has gone longest without a piece, or -1.
+func (c *Copier) nextUpload(now time.Duration) (next int) {
+	next, urgent := -1, (c.uploadTurn+1)%(urgentTurns+1) != 0
 	for i, u := range c.uploads {
-		best := c.uploads[next]
-		if u.urgent == best.urgent && c.lastTurns[u.to.ID] < c.lastTurns[best.to.ID] || u.urgent != best.urgent && u.urgent == urgent {
+		if !u.forSeat() && c.trickle.wait(now) > 0 {
+			continue
+		}
+		best := c.uploads[max(next, 0)]
+		if next < 0 || u.urgent == best.urgent && c.lastTurns[u.to.ID] < c.lastTurns[best.to.ID] || u.urgent != best.urgent && u.urgent == urgent {
 			next = i
 		}
 	}
-	u := c.uploads[next]
-	c.uploads, c.lastTurns[u.to.ID] = slices.Delete(c.uploads, next, next+1), c.uploadTurn
-	piece, read := c.pieceFor(u.fetch)
-	piece.CanWait = !u.urgent
-	c.sendBulk(u.to, piece)
-
-	now := c.config.Host.Elapsed()
-	c.uploading.spend(now, c.uploadCost(encodedBytes(piece), read), uploadBurst)
-	if len(c.uploads) > 0 {
-		c.uploader.Within(c.uploading.wait(now))
-	}
+	return next
 }
 
-func (c *Copier) uploadCost(sent, read uint64) (cost time.Duration) {
+func (c *Copier) serve(i int, now time.Duration) {
+	u := c.uploads[i]
+	c.uploadTurn++
+	c.uploads, c.lastTurns[u.to.ID] = slices.Delete(c.uploads, i, i+1), c.uploadTurn
+	piece, read := c.pieceFor(u.fetch)
+	sent := encodedBytes(piece)
+	switch {
+	case !u.forSeat() && c.trickle.on(now):
+		piece.Priority = wire.CopyTrickles
+		c.trickle.spend(now, max(timeFor(sent, c.trickleRate()), timeFor(read, trickleReadRate)), uploadBurst)
+	case !u.urgent:
+		piece.Priority = wire.CopyCanWait
+	}
+	c.sendBulk(u.to, piece)
 	if c.uploadLimit > 0 {
-		cost = timeFor(sent, c.uploadLimit)
+		c.uploading.spend(now, timeFor(sent, c.uploadLimit), uploadBurst)
 	}
-	if c.config.Busy() {
-		cost = max(4*cost, timeFor(sent, busyUploadRate), timeFor(read, busyReadRate))
-	}
-	return cost
 }
 
 func (c *Copier) pieceFor(fetch *wire.CopyFetch) (piece *wire.CopyPiece, read uint64) {

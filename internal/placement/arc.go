@@ -33,7 +33,7 @@ type arcState struct {
 	vacancy, unfilled spell
 	// untaken times there being a lost voter whose seat no peer is even on its way to.
 	untaken spell
-	// successors are the peers that are due a vote, while some voter is unfit. Their copies go first.
+	// successors are the peers that are due a vote, while a seat waits for them. Their copies go first.
 	successors []wire.Member
 	// starved times there being too few willing peers, of those that this voter knows, to keep the floor or the
 	// seats for peers that accept connections. scarce means that an unwilling voter keeps one of those.

@@ -101,10 +101,19 @@ type CopyPiece struct {
 	// Data is the other records, in order, or the manifest.
 	Data Blob
 	// Filler is the bytes that the lab's network charges for the piece, besides its own.
-	Filler uint64
-	// CanWait means that the holder knows of no seat that waits for the copy. It only steers timing.
-	CanWait bool
+	Filler   uint64
+	Priority CopyPriority
 }
+
+// CopyPriority is how a holder ranks a copy. It only steers timing.
+type CopyPriority uint8
+
+// A seat waits for an urgent copy. Any other can wait, and trickles if the holder has writes to serve.
+const (
+	CopyUrgent CopyPriority = iota
+	CopyCanWait
+	CopyTrickles
+)
 
 func init() {
 	register(80, &CopyAsk{})

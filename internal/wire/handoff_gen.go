@@ -257,7 +257,7 @@ func (z *CopyPiece) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Filler)
-	o = msgp.AppendBool(o, z.CanWait)
+	o = msgp.AppendUint8(o, uint8(z.Priority))
 	return
 }
 
@@ -298,10 +298,14 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Filler")
 		return
 	}
-	z.CanWait, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CanWait")
-		return
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		z.Priority = CopyPriority(zb0002)
 	}
 	o = bts
 	return
@@ -309,7 +313,35 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyPiece) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize() + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopyPriority) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyPriority) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CopyPriority(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyPriority) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

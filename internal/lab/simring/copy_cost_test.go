@@ -7,16 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestCopiesRaiseTheWriteP99ByATenthAtMost(t *testing.T) {
-	if openbug.Fails(t, "R1662") {
-		return
-	}
+	t.Parallel()
 	home := simring.PeerConfig{Link: homeLink(50)}
-	w := newHonestRing(t, simring.Config{Peers: slices.Repeat([]simring.PeerConfig{home}, 7), Settings: unsplit, DeclaredBytes: 1e9})
+	everySeatFilled := wire.Settings{Voters: 7, Standbys: 7, ArcPeers: 1000}
+	w := newHonestRing(t, simring.Config{Peers: slices.Repeat([]simring.PeerConfig{home}, 7), Settings: everySeatFilled, DeclaredBytes: 1e9})
 	p99 := func() time.Duration {
 		w.Run(10 * time.Second)
 		waits := make([]time.Duration, 100)

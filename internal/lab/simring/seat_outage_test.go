@@ -35,7 +35,8 @@ func TestWritesThatWaitForACopyDoNotSlowIt(t *testing.T) {
 	require.Error(t, w.app.Put("k", "waits"))
 	first := w.newcomers()[0]
 	first.SetLink(sim.Link{RTT: 80 * time.Millisecond})
+	first.Restart() // or the test would time the pieces that still wait in connections for the slow line
 	began := w.Elapsed()
-	require.True(t, w.Await(time.Minute, func() bool { return !first.Holding(0).Copying }))
-	require.Less(t, w.Elapsed()-began, 6*time.Second, "twelve holders that yield send 12 MiB a second, and three that are dead send nothing")
+	require.True(t, w.Await(time.Minute, func() bool { return first.Holding(0) != nil && !first.Holding(0).Copying }))
+	require.Less(t, w.Elapsed()-began, 6*time.Second, "twelve holders that trickle send 1.5 MiB a second, and three that are dead send nothing")
 }
