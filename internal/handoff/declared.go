@@ -7,6 +7,8 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 type Declared interface {
 	// Total is the declared bytes of the whole ring.
 	Total() uint64
+	// Upper is those in an arc's upper half, which no census finds.
+	Upper(arc ring.Arc) uint64
 	// Missing is the declared bytes of an arc that this peer lacks.
 	Missing(arc ring.Arc) uint64
 	Arrived(arc ring.Arc, bytes uint64)

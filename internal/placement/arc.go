@@ -39,6 +39,8 @@ type arcState struct {
 	// seats for peers that accept connections. scarce means that an unwilling voter keeps one of those.
 	starved spell
 	scarce  bool
+	// spurned times there being too few for the floor, though there are other peers.
+	spurned spell
 	// oversized times the arc's being due a split, and splitting its seeming so.
 	oversized, splitting spell
 	wait                 wait
@@ -82,6 +84,9 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
 	a.starved, a.losses = old.starved, slices.Clone(old.losses)
+	if old.cohort.Arc == cohort.Arc {
+		a.spurned = old.spurned
+	}
 	a.seatedCopies = slices.DeleteFunc(slices.Clone(old.seatedCopies), func(c seatedCopy) bool { return cohort.Seat(c.voter) < 0 })
 	a.mostVoters = max(a.mostVoters, old.mostVoters)
 	a.window = old.windowAfter(cohort, newVoters)

@@ -229,6 +229,8 @@ type testArc struct {
 	*lineage.Proved
 	term, bytes, lowerBytes uint64
 	complaints              []wire.Key
+	// uncounted holds until the coordinator takes a census.
+	uncounted bool
 	// changes is when the set of voters changed.
 	changes []time.Duration
 }
@@ -249,14 +251,17 @@ func (s testSeat) Base() wire.Base {
 }
 
 func (s testSeat) Halves() ([2]uint64, bool) {
-	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, true
+	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, !s.arc.uncounted
+}
+
+func (s testSeat) TakeCensus() {
+	s.arc.uncounted = s.arc.uncounted && !s.Leading()
 }
 
 func (testSeat) DriveTo(uint64) {}
 
 func (testSeat) Supplies(uint64) bool { return true }
 func (testSeat) Near(uint64) bool     { return true }
-func (testSeat) TakeCensus()          {}
 func (testSeat) ExpectEnd(bool)       {}
 func (testSeat) Excuse(wire.Key)      {}
 

@@ -29,9 +29,9 @@ const (
 )
 
 // FirstReach is the offer of a peer with the given budget, in a ring of so many peers that holds
-// so many unique bytes. Either may be 0 for unknown.
-func FirstReach(settings wire.Settings, budget, uniqueBytes uint64, peers float64) float64 {
-	arcShare := math.Ldexp(1, -int(Depth(int(peers), settings)))
+// so many unique bytes in arcs of one depth. The peers or the bytes may be 0 for unknown.
+func FirstReach(settings wire.Settings, depth uint8, budget, uniqueBytes uint64, peers float64) float64 {
+	arcShare := math.Ldexp(1, -int(depth))
 	return min(reachCap(settings, peers), wholeArcs(float64(budget), float64(uniqueBytes), arcShare),
 		affordable(&defaultDamping, float64(budget), float64(uniqueBytes)))
 }

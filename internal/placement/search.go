@@ -34,7 +34,9 @@ func (a *arcState) widenSearch(q queue, h holders, around []overlay.Peer) {
 	settings, arc, size, now := a.settings(), a.cohort.Arc.Arc, a.overlay.Size(), a.host.Elapsed()
 	wanted := a.wantedStrangers(q)
 	fewPublic := a.scarce || countPublic(q.voters) < keptSeats(int(settings.Voters))
-	starved := a.starved.note(fewPublic || len(h.live)+h.awaited+len(wanted) < Floor(settings), now, 0)
+	few := len(h.live)+h.awaited+len(wanted) < Floor(settings)
+	starved := a.starved.note(fewPublic || few, now, 0)
+	a.spurned.note(few && slices.ContainsFunc(around, func(p overlay.Peer) bool { return p.Live && !p.Leaving && !a.offers(p) }), now, 0)
 	reach := 0.0
 	for _, stranger := range wanted {
 		if slices.IndexFunc(around, func(p overlay.Peer) bool { return p.ID == stranger.ID }) >= regionPeers*3/2 {

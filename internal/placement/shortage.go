@@ -34,6 +34,9 @@ type shortage struct {
 	// refusesUntil is how long each member's refusal stands, and nextRefusal when this peer repeats its own.
 	refusesUntil map[wire.Key]time.Duration
 	nextRefusal  time.Duration
+	// cramped is when each voter last asked this one to count the halves, and nextCramped when this one may next ask.
+	cramped     map[wire.Key]time.Duration
+	nextCramped time.Duration
 }
 
 // Full reports whether more than f voters have no room, so that a coordinator should refuse writes
@@ -85,6 +88,10 @@ func (a *arcState) reportRoom() {
 func (a *arcState) onShortage(from wire.Key, m *wire.Shortage) {
 	now := a.host.Elapsed()
 	if a.cohort.Seat(from) < 0 || len(m.Claims) > len(a.cohort.Voters) {
+		return
+	}
+	if m.Cramped {
+		a.onCramped(from)
 		return
 	}
 	s := &a.shortage

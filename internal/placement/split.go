@@ -24,25 +24,34 @@ func SplitBytes(settings wire.Settings) uint64 {
 	return min(max(perPeer*uint64(settings.ArcPeers), least), most)
 }
 
-// crowded reports whether an arc spans more than a share of the peers at which it splits. A cut can
+// spans reports whether an arc spans more than a share of the peers at which one of the given width splits. A cut can
 // only lower the estimate.
-func (a *arcState) crowded(share float64) bool {
-	size, limit := a.overlay.Size(), float64(a.settings().ArcPeers)
+func (a *arcState) spans(arcPeers uint16, share float64) bool {
+	size, limit := a.overlay.Size(), float64(arcPeers)
 	return limit > 0 && size.Known && size.Confidence >= trustedConfidence*share && size.Peers*a.cohort.Arc.Share() > limit*splitMargin*share
 }
 
 // shouldSplit is this voter's own judgement. It also has a coordinator count the halves.
 func (a *arcState) shouldSplit() bool {
-	bytes, splitBytes := a.seat.Base().Tally.Bytes, SplitBytes(a.settings())
-	if a.cohort.Arc.Depth >= ring.MaxDepth || a.expectsReturn() || !a.crowded(censusShare) && bytes <= splitBytes {
+	settings, bytes := a.settings(), a.seat.Base().Tally.Bytes
+	if a.cohort.Arc.Depth >= ring.MaxDepth || a.expectsReturn() {
+		return false
+	}
+	large, cramped := bytes > SplitBytes(settings), a.cramped()
+	counts := large || a.spans(settings.ArcPeers, censusShare)
+	if !counts && !cramped {
 		return false
 	}
 	halves, ok := a.seat.Halves()
 	if !ok {
-		a.seat.TakeCensus()
+		if counts {
+			a.seat.TakeCensus()
+		} else {
+			a.askForCensus()
+		}
 		return false
 	}
-	return a.crowded(1) || bytes > splitBytes && min(halves[0], halves[1]) >= bytes/leastHalf
+	return a.spans(settings.ArcPeers, 1) || (large || cramped) && min(halves[0], halves[1]) >= bytes/leastHalf
 }
 
 // awaitsSplit reports, for a while, that the arc is about to split and so is not worth copying whole.

@@ -20,9 +20,15 @@ func (r *Replica) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 }
 
 // Halves is the sizes that a split would give, if the arc can split now.
-func (r *Replica) Halves() (sizes [2]uint64, ok bool) {
-	root := r.log.Root()
-	return txn.Split(r.log.StateAfter(root), r.cohort.Arc.Arc, root.Tally)
+func (r *Replica) Halves() (sizes [2]uint64, ok bool) { return r.halvesAfter(r.log.Root()) }
+
+func (r *Replica) halvesAfter(b *blocklog.Block) (sizes [2]uint64, ok bool) {
+	sizes, ok = txn.Split(r.log.StateAfter(b), r.cohort.Arc.Arc, b.Tally)
+	if r.Declared != nil {
+		upper := min(r.Declared.Upper(r.cohort.Arc.Arc), sizes[0])
+		sizes = [2]uint64{sizes[0] - upper, sizes[1] + upper}
+	}
+	return sizes, ok
 }
 
 // TakeCensus has a coordinator's next blocks count the halves of a large arc.
@@ -57,7 +63,7 @@ func (r *Replica) successors(drafts []wire.Cohort, b *wire.Block, parent *blockl
 	case len(drafts) == 1 && drafts[0].Arc.Arc == arc:
 	case len(drafts) == 2 && drafts[0].Arc.Arc == halves[0] && drafts[1].Arc.Arc == halves[1] && halves[0].Valid():
 		var ok bool
-		if sizes, ok = txn.Split(r.log.StateAfter(parent), arc, parent.Tally); !ok {
+		if sizes, ok = r.halvesAfter(parent); !ok {
 			return nil, errors.New("the arc cannot split just now")
 		}
 	default:

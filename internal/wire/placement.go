@@ -140,6 +140,8 @@ type NoRoom struct {
 type Shortage struct {
 	Cohort Hash
 	Claims []NoRoom
+	// Cramped says instead that the sender would split the arc for room, once the coordinator has counted its halves.
+	Cramped bool
 }
 
 func init() {

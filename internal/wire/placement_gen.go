@@ -732,8 +732,8 @@ func (z *SeatReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -747,6 +747,7 @@ func (z *Shortage) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Cramped)
 	return
 }
 
@@ -758,8 +759,8 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -789,6 +790,11 @@ func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Cramped, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cramped")
+		return
+	}
 	o = bts
 	return
 }
@@ -799,6 +805,7 @@ func (z *Shortage) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

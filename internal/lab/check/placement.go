@@ -43,7 +43,6 @@ type Accounted struct {
 // heldBytes is what a peer really stores of the arcs that it has a whole copy of.
 func (w *world) heldBytes(sample *record.Sample) (bytes uint64) {
 	for _, held := range sample.Arcs {
-		// An arc that has split has lost its declared bytes.
 		if declared := w.plan.DeclaredBytes() >> held.Arc.Depth; held.Bytes >= declared {
 			held.Bytes -= declared
 		}

@@ -22,6 +22,16 @@ type Account struct {
 	Disk kv.Disk
 	// RingBytes is what the whole ring declares.
 	RingBytes uint64
+	// AtOnePosition puts all of an arc's declared bytes in its lower half. Otherwise they are spread evenly.
+	AtOnePosition bool
+}
+
+// Upper implements handoff.Declared.
+func (a Account) Upper(arc ring.Arc) uint64 {
+	if a.AtOnePosition {
+		return 0
+	}
+	return a.RingBytes >> (arc.Depth + 1)
 }
 
 // Total implements handoff.Declared.

@@ -18,7 +18,7 @@ func (d disk) Get(key []byte) []byte                          { return d.memory.
 func (d disk) Write(changes []kv.Change, cleared ...kv.Range) { d.memory.Write(changes, cleared...) }
 
 func TestOnlyWhatAPeerLacksIsMissing(t *testing.T) {
-	a, arcs := Account{disk{memory: kv.NewMemory()}, 1600}, ring.Divide(1)
+	a, arcs := Account{Disk: disk{memory: kv.NewMemory()}, RingBytes: 1600}, ring.Divide(1)
 	arc, halves := arcs[0], arcs[0].Halves()
 	missing := func() []uint64 {
 		return []uint64{a.Missing(arc), a.Missing(halves[0]), a.Missing(halves[1]), a.Missing(arcs[1])}

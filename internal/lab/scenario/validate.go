@@ -16,8 +16,8 @@ const (
 	maxAge    = 2 * 365 * 24 * time.Hour
 	maxSpread = 3
 	maxBurst  = 100_000
-	// maxDeclared keeps an arc of 16 peers under the size at which it splits.
-	maxDeclared = 100_000_000
+	// maxDeclared is far more than peers that each hold 32 times as much have room for.
+	maxDeclared = 100_000_000_000
 	// MinValueBytes leaves room for the token that makes each value unique.
 	MinValueBytes = 8
 )
@@ -75,7 +75,7 @@ func (s *Scenario) validate() error {
 	p.need(s.Duration.Duration > 0 && s.Duration.Duration%time.Second == 0, "duration", `must be whole seconds, such as "2m"`)
 	p.need(s.Warmup.Duration >= time.Second, "warmup", "must be at least 1s")
 	p.durations(map[string]Duration{"drain": s.Drain, "churn_until": s.ChurnUntil, "record/status_every": s.Record.StatusEvery})
-	p.need(s.DeclaredPerPeer <= maxDeclared, "declared_per_peer", "must be at most 100MB, or arcs split and lose it")
+	p.need(s.DeclaredPerPeer <= maxDeclared, "declared_per_peer", "must be at most 100GB")
 	p.need(s.RecoverAt.Duration >= 0 && s.RecoverAt.Duration <= s.Duration.Duration, "recover_at", "must be within the duration")
 	p.need(s.Record.MaxOps > 0, "record/max_ops", "must be positive")
 	p.need(s.Ring.Voters >= 1 && s.Ring.Voters <= 64, "ring/voters", "must be from 1 to 64")
