@@ -85,6 +85,9 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Seat first, and a floor of 26](seat-first.md)
 - [A handoff never strands an arc](no-stranded-arcs.md)
 - [The refill at full size](refill-at-full-size.md)
+- [Wide arcs, 13 standbys, and splitting for room](wide-arcs.md)
+- [Copies that trickle](trickle.md)
+- [A short absence needs no scan](short-absences.md)
 
 ## Stewards, proofs and recovery
 

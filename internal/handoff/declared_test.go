@@ -12,6 +12,7 @@ import (
 type missingBytes uint64
 
 func (m *missingBytes) Total() uint64                    { return 0 }
+func (m *missingBytes) Upper(ring.Arc) uint64            { return 0 }
 func (m *missingBytes) Missing(ring.Arc) uint64          { return uint64(*m) }
 func (m *missingBytes) Arrived(_ ring.Arc, bytes uint64) { *m -= missingBytes(bytes) }
 func (m *missingBytes) Dropped(ring.Arc)                 {}

@@ -21,15 +21,15 @@ const (
 	leastCrampedBytes = 256 << 20
 )
 
-// narrowest is the width down to which an arc splits for room.
-func narrowest(settings wire.Settings) uint16 {
-	return max(settings.ArcPeers/4, wire.NarrowSettings.ArcPeers)
+// Narrowest is the width down to which an arc splits for room.
+func Narrowest(settings wire.Settings) uint16 {
+	return min(settings.ArcPeers, max(settings.ArcPeers/4, wire.NarrowSettings.ArcPeers))
 }
 
 // cramped reports whether the arc is large beside this voter's budget, or has long had too few offers to fill its places.
 func (a *arcState) cramped() bool {
 	bytes := a.seat.Base().Tally.Bytes
-	if bytes < leastCrampedBytes || a.settings().ArcPeers == 0 || !a.spans(narrowest(a.settings()), 1) || a.restraint.on() {
+	if bytes < leastCrampedBytes || !a.spans(Narrowest(a.settings()), 1) || a.restraint.on() {
 		return false
 	}
 	return float64(bytes) > crampedShare*float64(a.offer.peakBudget) || a.spurned.length(a.host.Elapsed()) > searchFor
@@ -68,7 +68,7 @@ func DepthFor(settings wire.Settings, uniqueBytes uint64, budgets []uint64) uint
 // crampedAt reports whether some arcs of a depth would be likely to split for room.
 func crampedAt(depth uint8, settings wire.Settings, uniqueBytes uint64, budgets []uint64) bool {
 	peers, bytes := float64(len(budgets)), uniqueBytes>>depth
-	if bytes < leastCrampedBytes || settings.ArcPeers == 0 || math.Ldexp(peers, -int(depth)) <= splitMargin*float64(narrowest(settings)) {
+	if bytes < leastCrampedBytes || settings.ArcPeers == 0 || math.Ldexp(peers, -int(depth)) <= splitMargin*float64(Narrowest(settings)) {
 		return false
 	}
 	// A peer's reach is its chance of offering any one arc.

@@ -28,6 +28,7 @@ func CaptureOdds(settings wire.Settings, peers int, colluding float64) float64 {
 	}
 	// A draw captures a cohort that is at its bound if it gives an honest voter's seat to a colluder.
 	draw := binomial(voters-1, faults, seatShare) * seatShare * (1 - seatShare)
+	settings.ArcPeers = placement.Narrowest(settings) // arcs may come to be so many
 	arcs := math.Ldexp(1, int(placement.Depth(peers, settings)))
 	return -math.Expm1(arcs * (math.Log1p(-min(now, 1)) - drawsPerYear*float64(voters)*draw))
 }

@@ -9,6 +9,10 @@
 1. Placement may hold a change back for up to 60 s (`MaxWait`), so 30 s was less than the product is allowed.
 2. If the chosen block's term ended before its certificate, the test dropped every later ballot of that arc.
 
+Later runs showed why the wait is so long. The test's second peer leaves within 8 s of the handoff for its first. A voter takes what it finds so soon for part of the churn that it has just
+answered (`leftOver`), and waits for 15 s of calm, so that no key changes hands more than twice. Six runs that logged the rule took 16.4 to 18.7 s. Anything that stirs the arc meanwhile begins the 15 s again,
+so 30 s allowed for one stir and not always for that. The product kept its promise. The run that failed was not reproduced.
+
 **Fix.** The wait is 60 s, and a block whose term has ended is chosen anew. The product and the checks of stored data did not change.
 
 **Test.** `TestSave`. Neither fault was shown on demand.
