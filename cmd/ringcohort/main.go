@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
@@ -38,6 +39,8 @@ type commands struct {
 	Completion completionCommand `cmd:"" help:"Print the script that completes commands in bash, zsh or fish."`
 	Complete   completeCommand   `cmd:"" hidden:"" passthrough:""`
 }
+
+func init() { nap.SlackenPeer() }
 
 func main() {
 	parsed := kong.Parse(new(commands), append(asTyped,

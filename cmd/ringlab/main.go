@@ -1,7 +1,11 @@
 // Ringlab runs scenarios against Ringcohort, and checks its promises.
 package main
 
-import "github.com/alecthomas/kong"
+import (
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternfield/ringcohort/internal/nap"
+)
 
 var commands struct {
 	Sim    simCommand    `cmd:"" help:"Run a scenario in the simulator."`
@@ -20,6 +24,8 @@ var options = []kong.Option{
 	kong.ShortUsageOnError(),
 	kong.Vars{"games": gameNames()},
 }
+
+func init() { nap.SlackenPeer() }
 
 func main() {
 	ctx := kong.Parse(&commands, options...)
