@@ -41,3 +41,35 @@ func TestAMessageThatWouldExpandTooFarIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, errExpansion)
 	}
 }
+
+func chainOf(blocks int) *Chain {
+	random, chain := rand.NewChaCha8([32]byte{}), &Chain{Blocks: make([]Block, blocks)}
+	var entry Entry
+	_, _ = random.Read(entry.Signed.Grant.Card.Signature[:])
+	for i := range chain.Blocks {
+		for range 20 {
+			_, _ = random.Read(entry.Signed.Signature[:])
+			chain.Blocks[i].Entries = append(chain.Blocks[i].Entries, entry)
+		}
+	}
+	return chain
+}
+
+func TestLongChainsAreCompressedUpToABound(t *testing.T) {
+	chain := chainOf(300)
+	record, encoded := Bytes(chain), Encode(nil, chain)
+	require.Greater(t, len(record), 8*maxCompressed)
+	require.Less(t, len(encoded), len(record)/2)
+	require.Equal(t, len(record), ExpandedBytes(encoded), "a receiver can find room first")
+	decoded, err := Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, record, Bytes(decoded))
+
+	plain := Encode(nil, chainOf(1500))
+	require.Greater(t, len(plain), maxCompressedChain)
+	require.Zero(t, ExpandedBytes(plain))
+	tooLong := slices.Concat([]byte{Version | compressedBit, plain[1]}, s2.Encode(nil, plain[2:]))
+	require.Zero(t, ExpandedBytes(tooLong))
+	_, err = Decode(tooLong)
+	require.ErrorIs(t, err, errExpansion)
+}

@@ -106,7 +106,7 @@ func Unwrap(data []byte) (empty Message, record []byte, err error) {
 		return nil, nil, fmt.Errorf("%w: %d", ErrUnknownKind, data[1])
 	}
 	if record = data[2:]; data[0]&compressedBit != 0 {
-		record, err = expand(record)
+		record, err = expand(data)
 	}
 	return reflect.New(t).Interface().(Message), record, err
 }
