@@ -126,11 +126,28 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func printLine(made *report.Report, window string, peerSeconds float64) {
+	w, rate := made.Windows[window], func(what string) float64 { return counts[what] / peerSeconds }
+	fmt.Printf("write=%v/%v read=%v/%v unanswered=%d blocks=%.1f read_rounds=%.1f packets=%.1f syncs=%.1f checks=%.0f kB=%.1f broken=%v",
+		w.Write.P50, w.Write.P99, w.Read.P50, w.Read.P99, w.All.Write.Offered-w.All.Write.Answered,
+		rate("messages: Proposal")+rate("messages: Proposal, empty"), rate("messages: ReadRound"),
+		rate("packets"), rate("syncs"), rate("signatures checked"), rate("kB"), made.Err())
+	for _, group := range slices.Sorted(maps.Keys(w.Apart)) {
+		fmt.Printf(" %q=%v/%v", group, w.Apart[group].Write.P50, w.Apart[group].Write.P99)
+	}
+	fmt.Println()
+}
+
 func main() {
 	overrides := scenario.Overrides{Peers: flag.Int("peers", 80, "founding peers"), Seed: flag.Uint64("seed", 1, "seed")}
 	name := flag.String("window", "storm", "the window to count in")
+	arcPeers, brief := flag.Uint("arc-peers", 0, "replaces ring.arc_peers"), flag.Bool("brief", false, "print one line")
 	flag.Parse()
-	p := must(plan.New(must(scenario.Load(flag.Arg(0), overrides))))
+	s := must(scenario.Load(flag.Arg(0), overrides))
+	if *arcPeers != 0 {
+		s.Ring.ArcPeers = uint16(*arcPeers)
+	}
+	p := must(plan.New(s))
 	at := slices.IndexFunc(p.Windows, func(w scenario.Window) bool { return w.Name == *name })
 	if at < 0 {
 		log.Fatalf("the scenario has no window %q", *name)
@@ -144,6 +161,10 @@ func main() {
 	}
 	run.Ring.At(p.Warmup.Duration+from, func() { countTraffic(p, run, -1) })
 	run.Ring.At(p.Warmup.Duration+to, func() { countTraffic(p, run, 1) })
+	if *brief {
+		printLine(must(report.New(run.Finish())), *name, float64(p.Peers)*(to-from).Seconds())
+		return
+	}
 	dir := must(os.MkdirTemp("", "count"))
 	defer os.RemoveAll(dir)
 	if err := report.Publish(run.Finish(), dir, os.Stdout); err != nil {

@@ -16,12 +16,12 @@ func TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes(t *testing.T) {
 		return
 	}
 	w := bySeat(t, func(_ int, peer *simring.PeerConfig) { peer.Link = lineOf(100) })
-	w.putEvery(40*time.Millisecond, 5*time.Second)
+	w.putEvery(60*time.Millisecond, 5*time.Second)
 	slowed := w.coordinator("k")
 	slowed.SetLink(lineOf(20))
 	for range 2 {
 		w.Run(time.Minute)
-		w.putEvery(40*time.Millisecond, 5*time.Second)
+		w.putEvery(60*time.Millisecond, 5*time.Second)
 	}
 	require.NotEqual(t, slowed.ID(), w.coordinator("k").ID())
 }

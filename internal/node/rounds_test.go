@@ -56,10 +56,10 @@ func TestReadsAndWritesShareTheRoundsThatCommit(t *testing.T) {
 		return true
 	}
 	waits := w.offer(8, 30, time.Minute)
-	require.Less(t, rounds, (len(waits[client.OpPut])+len(waits[client.OpGet]))*5/6)
+	require.Less(t, rounds, (len(waits[client.OpPut])+len(waits[client.OpGet]))*2/3)
 	require.Less(t, percentile(waits[client.OpPut], 50), alone+10*time.Millisecond)
 	require.Less(t, percentile(waits[client.OpPut], 99), alone+alone/4)
-	require.Less(t, percentile(waits[client.OpGet], 50), alone*2/3+15*time.Millisecond)
+	require.Less(t, percentile(waits[client.OpGet], 50), alone*2/3+alone/12, "half a gap")
 }
 
 // nearAndFar is a cohort in which three voters are farther away than the others.

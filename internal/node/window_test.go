@@ -52,7 +52,7 @@ func (w *world) proposalsTo(voter *simring.Peer) *[]*wire.Proposal {
 
 func overlapping(proposals []*wire.Proposal) (count int) {
 	for _, p := range proposals {
-		if p.Block.Height > p.Certified.Vote.Height+2 {
+		if p.Block.Height > p.Certified.Vote.Height+1 {
 			count++
 		}
 	}
@@ -67,7 +67,7 @@ func TestAWriteDoesNotWaitForTheBlockBeforeIt(t *testing.T) {
 	proposals := w.proposalsTo(w.voters("count")[5])
 	calls := w.trickle(100, 27*time.Millisecond)
 	waits := w.expectCounted(calls)
-	require.Less(t, waits[95], alone+alone/6, "half a round trip")
+	require.Less(t, waits[95], alone+alone/6+time.Millisecond, "half a round, which is a round trip and a sync")
 	require.Greater(t, overlapping(*proposals), 50)
 
 	heights := map[wire.Hash]uint64{}

@@ -1,6 +1,9 @@
 package reads
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // A round needs only a super-majority, and the farthest voters, which are often phones, would answer too late to be
 // in it. So a round of its own leaves them out. A block cannot: a voter that missed one could sign no later one.
@@ -11,6 +14,8 @@ import "math/bits"
 const (
 	spareVoters = 3
 	fullRounds  = 128
+	// lateSlack is for the work of a round on a local network.
+	lateSlack = 10 * time.Millisecond
 )
 
 // thrift counts the rounds that must still go to every voter.
@@ -31,7 +36,7 @@ func (g *Gatherer) leaveOut(round *readRound) uint64 {
 
 // reviewThrift follows each round that has been proved or given up.
 func (g *rounds) reviewThrift(round *readRound) {
-	if round.thrifty && g.Host.Elapsed()-round.sent > g.QuorumRTT()*3/2+readGap {
+	if round.thrifty && g.Host.Elapsed()-round.sent > g.QuorumRTT()*3/2+lateSlack {
 		g.thrift.owed += fullRounds
 	}
 }

@@ -13,9 +13,6 @@ import (
 // a local network: fewer blocks would save little there, and be larger and slower, which would keep it narrow.
 
 const (
-	// overlapGap is the least time between blocks that no commit calls for. On a local network a
-	// block is certified sooner, so none overlap.
-	overlapGap = 20 * time.Millisecond
 	// overlapBytes is the most that may be in flight beside a new block's entries, or a block if that is less.
 	overlapBytes = 256 << 10
 	// queueingStep is how much queueing takes one block off the window.
@@ -44,7 +41,7 @@ func (w *window) certified(took time.Duration) {
 }
 
 func (w *window) blocks(most int, laden bool) int {
-	if laden && w.least >= overlapGap {
+	if laden && w.least >= 2*leastGap {
 		return most
 	}
 	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)

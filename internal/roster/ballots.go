@@ -28,8 +28,8 @@ func (b *Ballots) Disputed(r *Roster) bool {
 	return bits.OnesCount64(b.heard&^b.good) > r.Cohort.Faults()
 }
 
-// Add takes a voter's first signature.
-func (b *Ballots) Add(r *Roster, seat int, digest wire.Hash, signature wire.Signature) {
+// Add takes a voter's first signature. It reports, once, that more than f other voters have now answered.
+func (b *Ballots) Add(r *Roster, seat int, digest wire.Hash, signature wire.Signature) (echoed bool) {
 	if b.claims == nil {
 		b.claims = make([]identity.Claim, len(r.Cohort.Voters))
 	}
@@ -40,7 +40,9 @@ func (b *Ballots) Add(r *Roster, seat int, digest wire.Hash, signature wire.Sign
 		if r.forgers&(1<<seat) == 0 || r.Trust.Verify(b.claims[seat]) {
 			b.good |= 1 << seat
 		}
+		echoed = seat != r.Seat && bits.OnesCount64(b.heard&^(1<<r.Seat)) == r.Cohort.Faults()+1
 	}
+	return echoed
 }
 
 // Verified returns a super-majority's true signatures from among the seats, if there are that many.
