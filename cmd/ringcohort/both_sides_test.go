@@ -18,6 +18,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -102,13 +103,33 @@ func TestTwoRevocationsAtOnceStopNoArc(test *testing.T) {
 	t.writes("app.json")
 }
 
-// governDeaf has a council of 1 of 2, whose later checkpoints the peers miss while deaf is set.
-func governDeaf(test *testing.T) (t governed, deaf *atomic.Bool) {
+// The peers take no steward's note, as when the first arc is full.
+func TestTwoRevocationsAtOnceStopNoArcThoughNeitherIsNoted(test *testing.T) {
+	if openbug.Fails(test, "OP21") {
+		return
+	}
+	var full atomic.Bool
+	t, deaf := governDeaf(test, func(m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		return ok && full.Load() && slices.ContainsFunc(submit.Entries, func(e wire.Entry) bool {
+			return e.Signed.Txns[0].App == wire.ID{} && txn.Writes(&e.Signed.Txns[0])
+		})
+	})
+	full.Store(true)
+	deaf.Store(true)
+	t.try("revoke --steward bo --timeout 3s%s", t.homes(3))
+	require.EqualValues(t, 100, t.Running[0].Status().Checkpoint, "set-up")
+	deaf.Store(false)
+	t.refused("revoke --steward steward --timeout 3s"+t.homes(2), "revokes a voter that an arc may need")
+}
+
+// governDeaf has a council of 1 of 2, whose later checkpoints the peers miss while deaf is set. They may miss other messages too.
+func governDeaf(test *testing.T, alsoMiss ...func(wire.Message) bool) (t governed, deaf *atomic.Bool) {
 	test.Parallel()
 	deaf = new(atomic.Bool)
 	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) {
 		options.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-			return missesCheckpoint{build(h), deaf}
+			return missesCheckpoint{build(h), deaf, alsoMiss}
 		}
 	}})
 	t = governed{terminal{test, ring.Dir}, ring}
@@ -119,10 +140,14 @@ func governDeaf(test *testing.T) (t governed, deaf *atomic.Bool) {
 // missesCheckpoint drops what would bring a peer any checkpoint past number 100.
 type missesCheckpoint struct {
 	host.Machine
-	deaf *atomic.Bool
+	deaf     *atomic.Bool
+	alsoMiss []func(wire.Message) bool
 }
 
 func (p missesCheckpoint) Receive(from host.Sender, m wire.Message) {
+	if slices.ContainsFunc(p.alsoMiss, func(misses func(wire.Message) bool) bool { return misses(m) }) {
+		return
+	}
 	var chain []wire.SignedCharter
 	switch m := m.(type) {
 	case *wire.Checkpoints:

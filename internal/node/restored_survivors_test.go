@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -76,7 +77,19 @@ func TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage(t *testing.T) {
 
 // Two survivors go back to before they halted, and meet the three voters that the recovery left out.
 func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
+	restoreTwoSurvivors(t, false)
+}
+
+// A voter whose witness goes back with its disk says what a liar would: that it never halted, and doubts nothing.
+func TestARestoredSurvivorAndALiarDoNotBringBackTheReplacedGeneration(t *testing.T) {
+	if !openbug.Fails(t, "FJ10") {
+		restoreTwoSurvivors(t, true)
+	}
+}
+
+func restoreTwoSurvivors(t *testing.T, oneLies bool) {
 	w, survivors := fourOfSeven(t)
+	survivors[0].KeepsWitness = oneLies
 	one, other := survivors[0].Disk().Backup(), survivors[1].Disk().Backup()
 	s := w.newSteward("k")
 	s.publish(s.plan().Revived)

@@ -1,6 +1,6 @@
 # FG1: two stewards could put each other out if a cut began just as one published
 
-**Open.** Where half of the council or less can sign, two stewards can still put each other out across a cut if one runs version 0.4, or if the first arc's notice is erased by a stolen admission key or a recovery with `--accept-loss`.
+**Open.** Where half of the council or less can sign, two stewards can still put each other out across a cut if the first arc's notice is erased by a stolen admission key or a recovery with `--accept-loss`.
 
 **Concerns** security.
 
@@ -11,7 +11,7 @@
 **Cause.** The first arc only showed that it served, and remembered nothing. Asking it again just before publishing left the time until its voters had the checkpoint.
 
 **Fix.** Where half of the council or less can sign, the first arc commits a signed notice for each steward who is put out, on condition that it has none for any who stay. Only then is the checkpoint handed on.
-The notices are ordinary keys of the app with no id, so peers of version 0.4 keep them too.
+The notices are ordinary keys of the app with no id. A steward on version 0.4 wrote none, and since protocol 4 cannot reach the ring.
 
 **Test.** `TestRemovalsThatMissEachOtherLeaveASteward` runs the commands. `TestRemovalsOfWhichNoNoticeStandsLeaveASteward` merges two ready-made checkpoints, and is marked: keeping one seated would undo a revocation.
 

@@ -9,3 +9,5 @@
 **Test.** `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept`.
 
 **Cost.** Until an arc has rules 7, each such write takes one more block there.
+
+**Since [the stop for rules 8](../one-stop.md),** every arc keeps such ids, so the fix went. The test stays.

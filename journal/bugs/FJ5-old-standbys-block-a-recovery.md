@@ -11,3 +11,5 @@
 **Test.** `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease`.
 
 **Cost.** None.
+
+**Since [the stop for rules 8](../one-stop.md),** the recount awaits testimony from all again, and the test went.

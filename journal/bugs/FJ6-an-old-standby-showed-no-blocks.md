@@ -9,3 +9,5 @@
 **Test.** Only the tester's script, since it needs the old program.
 
 **Narrowed.** Only arcs of rules 6 ask their standbys so, since version 0.4 holds no others. Asking in every arc made a slow voter fetch through relays (`TestASlowVoterFetchesWhatItMissedOnce`).
+
+**Since [the stop for rules 8](../one-stop.md),** standbys are no longer asked so.

@@ -25,3 +25,5 @@ The second passed. The failure was not traced; that run's harness delivered over
 A lying standby can hold them back by showing voters different contacts or none, as a lying voter always could.
 
 **Left.** A member that is put back on 0.4 is waited for like any silent one, until it has lost its place.
+
+**Since [the stop for rules 8](../one-stop.md),** the first test went. The rule stays, for later upgrades.

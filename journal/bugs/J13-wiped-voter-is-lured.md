@@ -16,4 +16,4 @@
 |---|---|
 | Keep the last seats in the home too | Deleting `data/` is the cure for a seat in a made-up cohort, or in the losing recovery, and would no longer be. It leaves a home that is lost whole |
 | A peer that has lost writes signs nothing until a later checkpoint | Every wiped voter would wait for the stewards, and the ring must run without them |
-| Prove cohorts by bridges alone, which need no memory | Stored receipts, and clients of version 0.4, need skips |
+| Prove cohorts by bridges alone, which need no memory | Stored receipts need skips. Since protocol 4 no running client does, so live proofs could go without them once every arc is sure to have a bridge |

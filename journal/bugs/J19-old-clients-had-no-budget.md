@@ -9,3 +9,5 @@
 **Tests.** `TestOldClientsTogetherGetATwentiethOfAPeersTime`, and `TestAnOldClientWaitsForItsTurn`, since the first passes if no answer takes a turn.
 
 **Cost.** During such a flood another old client may time out, where it would have been told to upgrade.
+
+**Since [the stop for rules 8](../one-stop.md),** old clients are no longer answered, and the tests went.

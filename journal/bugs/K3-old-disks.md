@@ -1,6 +1,6 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some witness fails to show it, as after a reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority still run version 0.4 or take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
+**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some witness fails to show it, as after a reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
 
 **Concerns** saved data.
 
@@ -81,6 +81,6 @@ One who did has a way to say so, which is to delete `data.synced`. Only for a fo
 
 A tester of that fix found [three more runs](FL1-three-ways-round-the-wait.md) in which the witness showed nothing. [FN1](FN1-disks-from-before-an-accepted-outage.md) and [FN2](FN2-a-stopped-voter-ends-the-wait.md) were two more ways round that wait. Since FN2's fix, more than f must be seated.
 
-Voters of version 0.4 doubt nothing, and answer as a sound voter does. Not counting them would stop an arc with one dead member part-way through any upgrade that reboots, or that replaces containers.
+Voters of version 0.4 doubted nothing, and answered as a sound voter does. That ended with protocol 4, which they cannot speak. A voter whose memory goes back with its disk still does.
 
 **Tests.** `TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot`. `TestRestoredVotersThatDoubtNothingVouchForNobody` is marked.

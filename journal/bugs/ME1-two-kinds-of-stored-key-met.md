@@ -9,6 +9,6 @@ Rules 6 cannot change, so a voter refuses to queue or relay any step that names 
 
 Moving every member's spending would have needed a migration of honest data. No blinded id has the mark, so this moves none.
 
-**Tests.** `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther`, `TestAnIntentThatRules6CannotResolveIsLeftAloneUntilTheUpgrade`, `TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks`. Random traffic uses such groups too.
+**Tests.** `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther`, `TestAnIntentThatRules6CannotResolveEndsAfterTheUpgrade`, `TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks`. Random traffic uses such groups too.
 
 **Cost.** None that was measured.

@@ -7,3 +7,5 @@
 **Fix.** The new fields are in `month-clock.json`.
 
 **Test.** `TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses`.
+
+**Since [the stop for rules 8](../one-stop.md),** the month is one file again, and the test went.

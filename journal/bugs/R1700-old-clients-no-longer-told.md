@@ -12,3 +12,5 @@ The test made its old messages from the same types, and so changed with them.
 **Test.** `TestAnOldClientIsRefusedInWords`, now with bytes and hashes that each of the three releases made.
 
 **Limit.** An old client that starts afresh says only `unavailable` once a checkpoint that it cannot check has moved its arc's anchor. It prints a refusal only from voters that it can prove.
+
+**Since [the stop for rules 8](../one-stop.md),** clients before 0.4 are no longer told, and the test went.

@@ -9,3 +9,5 @@
 **Test.** `TestAFirstSendingAsksNoLastArcOfRules6ToKeepItsID` failed before.
 
 **Cost.** Such a sending may first have to ask that arc for the time.
+
+**Since [the stop for rules 8](../one-stop.md),** every arc keeps such ids, so the fix and its test went.
