@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -46,6 +47,7 @@ func stopToUpgrade(t *trial) {
 	out, status := t.command(hub, 2*time.Minute, "checkpoint", "--steward", t.stewards[0])
 	t.expect("serves_again", status == 0, "the earlier release signs a checkpoint: %s", out)
 	all, late := t.live(), t.voters(t.f())
+	settle := t.oldDoubt()
 	each(all, func(p *peer) {
 		was := p.disown()
 		was.signal(syscall.SIGTERM)
@@ -68,8 +70,14 @@ func stopToUpgrade(t *trial) {
 		})
 		t.expect("old_programs_are_named", named, "no status says that %sis too old", who)
 	}
+	if t.firstRules >= 6 {
+		argv := hub.wrap(earlier, "get", "old/0", "--app", t.app, "--timeout", "10s")
+		words, _ := exec.Command(argv[0], argv[1:]...).CombinedOutput()
+		t.expect("old_programs_are_told", strings.Contains(string(words), "this one is too old to talk to it"), "%s", words)
+	}
 	t.killApp(2)
 	t.killApp(3)
+	settle()
 	t.bear("the apps are rebuilt", 30)
 
 	each(late, func(p *peer) { p.kill(); t.restart(p) })
@@ -102,6 +110,30 @@ func (t *trial) stockOld() (readBack func()) {
 			out, _ := t.command(hub, time.Minute, "get", key, "--app", t.app, "--timeout", "30s")
 			t.expect("stock_intact", out == key, "%s: %s", key, out)
 		})
+	}
+}
+
+// oldDoubt kills the earlier release's command in the middle of a write, of which version 0.5 keeps a note.
+// It gives what has today's command settle that, by writing the same key.
+func (t *trial) oldDoubt() (settle func()) {
+	if t.firstRules < 7 {
+		return func() {}
+	}
+	notes := func() []string { return get(filepath.Glob(t.dir + "/doubt.json.seen.unsettled/*.json")) }
+	t.newApp("doubt")
+	t.want("serves_again", "", "put k first --app doubt.json --timeout 60s")
+	writer := spawn(t.dir+"/doubt.log", hub.wrap(t.bin, "put", "k", "unknown", "--app", t.dir+"/doubt.json", "--timeout", "60s")...)
+	for len(notes()) == 0 && !writer.exited() {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(10 * time.Millisecond) // less than a round trip
+	writer.kill()
+	left := notes()
+	t.expect("serves_again", left != nil, "set-up: no write was left in doubt")
+	return func() {
+		t.want("old_files_work", "", "put k last --app doubt.json --timeout 60s")
+		t.want("old_files_work", "last", "get k --app doubt.json --timeout 60s")
+		t.expect("old_files_work", len(notes()) == 0, "the notes %v are not settled", notes())
 	}
 }
 
