@@ -113,6 +113,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [One way to write a file](safe-files.md)
 - [One live set of rules, and a frozen copy for stored blocks](frozen-rules.md)
 - [One live set of rules](one-set-of-rules.md)
+- [One stop of the ring, for rules 8](one-stop.md)
 - [Noticing copied homes](noticing-copied-homes.md)
 - [Waiting after a power cut](waiting-after-a-power-cut.md)
 - [Room on XFS, btrfs and ZFS](room-on-other-file-systems.md)
