@@ -58,6 +58,13 @@ func (l *largeRing) Inspect(_ context.Context, position uint64) (ringcohort.Insp
 			found.Standbys = append(found.Standbys, holder)
 		}
 	}
+	found.Load = ringcohort.Load{WritesPerS: float64(20 + n%7), ReadsPerS: 100, WaitP50Ms: 230, WaitP99Ms: float64(400 + n%50), QueueMs: 30, RoundsMs: 200, SyncMs: 5}
+	switch n {
+	case 1000:
+		found.Load.WritesPerS = 390
+	case 2000:
+		found.Load.WaitP99Ms, found.Load.SyncMs = 1500, 250
+	}
 	if n%20 == 0 {
 		found.Copying = []string{"a newcomer"}
 	}
@@ -139,6 +146,8 @@ func TestALargeRingInABrowser(t *testing.T) {
 		chromedp.SendKeys("#token", "secret\r"),
 		shows("summary", "4,096 arcs"), shows("risks", "no holder answers"), shows("risks", "voters up, 13 needed"),
 		shows("copies", "1 GB to 1 peer"), shows("copies", "and 105 more"),
+		shows("busiest", "390 writes and 100 reads a second; load"), shows("slowest", "or 1,500 at p99; slow disk"),
+		chromedp.Click("#slowest button"), shows("load", "and 250 for a sync"),
 		chromedp.Click("#copies button"), shows("title", "Arc 000000000000*"), shows("members", "joining"),
 		chromedp.SendKeys("#key", "<b>a/b?</b>\r"), shows("title", "<b>a/b?</b>"),
 		shows("title", ring.ArcAt(ring.PositionOf([]byte("<b>a/b?</b>")), 12).String()),

@@ -141,6 +141,10 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 
 	merged, err := record.Load(filepath.Join(out, record.FileName))
 	require.NoError(t, err)
+	for host := range 3 {
+		require.True(t, slices.ContainsFunc(merged.Spent.Hosts, func(h record.HostSpent) bool { return h.Host == host && h.ClientCPU > 0 }), host)
+	}
+	require.True(t, slices.ContainsFunc(merged.Spent.Peers, func(p record.PeerSpent) bool { return p.Host == 1 && p.CPU > 0 && p.Packets > 0 }))
 	resumed := map[int]bool{}
 	for _, sample := range merged.Samples {
 		if sample.At > 5*time.Second && sample.Peer%3 == 2 {
@@ -160,6 +164,7 @@ func TestRealCommandsRefuseBadArguments(t *testing.T) {
 	host("--hosts", "127.0.0.1", "--index", "0", "--start", "1", "--base-port", "16380").fails(t, "below 16384")
 	host("--hosts", "127.0.0.1", "--index", "0", "--start", "1").fails(t, "nothing to resume")
 	host("--hosts", "127.0.0.1", "--index", "0", "--start", "soon").fails(t, "not a time")
+	host("--hosts", "127.0.0.1", "--index", "0", "--start", "1", "--profile", "never").fails(t, "one of the scenario's windows")
 	launch(t, "merge", dir, "--out", dir).fails(t, "no *.result files")
 	launch(t, "load", "--app", filepath.Join(dir, "absent.json")).fails(t, "cannot read the app file")
 }

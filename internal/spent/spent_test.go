@@ -111,3 +111,10 @@ func BenchmarkABlock(b *testing.B) {
 		arc.Led(4, ms)
 	}
 }
+
+func TestALiarsLoadIsDroppedIfNoPeerCouldHaveMeasuredIt(t *testing.T) {
+	for _, figure := range []float64{math.NaN(), math.Inf(1), -1, 1e300} {
+		assert.Zero(t, Plausible(wire.Load{WritesPerS: 1, Sending: figure}))
+	}
+	assert.Equal(t, wire.Load{WritesPerS: 1}, Plausible(wire.Load{WritesPerS: 1}))
+}
