@@ -50,7 +50,7 @@ func TestASortedPageOfBusyKeysFetchesNoOtherValues(t *testing.T) {
 }
 
 func TestASortedPageWithMoreBusyKeysThanOneReadTakesFetchesNoOtherValues(t *testing.T) {
-	if openbug.Fails(t, "CL21") {
+	if openbug.Fails(t, "CL21", "it fetched all of the group's changed values") {
 		return
 	}
 	db, keys := wholetest.Ring(t), numbered("{club}score/m%d", ringcohort.MaxTxnKeys+1)

@@ -12,7 +12,7 @@ import (
 // Every home goes back to a backup from before a handoff, which a routine checkpoint has named since.
 func TestAnArcWhoseHomesGoBackBehindItsAnchorIsRecovered(test *testing.T) {
 	test.Parallel()
-	if openbug.Fails(test, "CR19") {
+	if openbug.Fails(test, "CR19", "checkpoint --reanchor --accept-loss") {
 		return
 	}
 	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0))})

@@ -105,7 +105,7 @@ func TestTwoRevocationsAtOnceStopNoArc(test *testing.T) {
 
 // The peers take no steward's note, as when the first arc is full.
 func TestTwoRevocationsAtOnceStopNoArcThoughNeitherIsNoted(test *testing.T) {
-	if openbug.Fails(test, "OP21") {
+	if openbug.Fails(test, "OP21", "peers confirmed it, and will pass it on") {
 		return
 	}
 	var full atomic.Bool
@@ -261,7 +261,7 @@ func TestAWriteOffDoesNotLetTwoRecoveriesServe(test *testing.T) {
 // The second recovery sees just what it would if the first had never been made.
 func TestASurvivorsDeathDoesNotLetASecondRecoveryServe(test *testing.T) {
 	test.Parallel()
-	if openbug.Fails(test, "R531") {
+	if openbug.Fails(test, "R531", "An error is expected but got nil") {
 		return
 	}
 	test.Run("seven voters", func(test *testing.T) {

@@ -23,7 +23,7 @@ import (
 // Only their connections tell the two apart. The original's has been silent since before the refusal, and the retry's is new.
 func TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R640") {
+	if openbug.MayFail(t, "R640", "the original has applied") {
 		return
 	}
 	app, err := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).Steward.InviteApp(rand.Reader, "small", 100_000)

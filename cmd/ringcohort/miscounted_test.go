@@ -92,7 +92,7 @@ func TestARecoveryThatALiarMakesFailCanBeFinished(test *testing.T) {
 
 func TestARecoveryThatALiarMakesFailHaltsNobody(test *testing.T) {
 	test.Parallel()
-	if openbug.MayFail(test, "R535") {
+	if openbug.MayFail(test, "R535", `should not contain "halted"`) {
 		return
 	}
 	t := failByALie(test)

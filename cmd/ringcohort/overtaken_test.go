@@ -95,7 +95,7 @@ func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T
 
 // Di completes Ada's replacement, and publishes it only after she has seen the ring go on without it.
 func TestAReplacementThatIsPublishedLateVoidsNoSoundCard(test *testing.T) {
-	if openbug.Fails(test, "R515") {
+	if openbug.Fails(test, "R515", "the steward who signed the card has been revoked") {
 		return
 	}
 	t := govern(test, 4)

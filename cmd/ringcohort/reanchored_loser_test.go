@@ -58,7 +58,7 @@ func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
 // One voter misses a handoff. So its recovery has a lower epoch than that of the others, whose holders are then lost.
 func TestARecoveryIsAnchoredAgainAfterARivalOfAHigherEpochIsLost(test *testing.T) {
 	test.Parallel()
-	if openbug.Fails(test, "K1") {
+	if openbug.Fails(test, "K1", "checkpoint --reanchor --accept-loss") {
 		return
 	}
 	ring := peertest.Start(test, peertest.Config{Peers: 8, Voters: 8, Depth: new(uint8(0)), LastSeatFirst: true})

@@ -173,7 +173,7 @@ func buildPlainProgram(t *testing.T) string {
 
 func TestTheProgramStartsUnderEveryLimitOnAddressesAboveAGigabyte(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R664") {
+	if openbug.Fails(t, "R664", "out of memory") {
 		return
 	}
 	program := buildPlainProgram(t)

@@ -151,7 +151,7 @@ func TestWritesThatAreMeantAgainAllApply(t *testing.T) {
 // The gateway that has the first sending is the only one that knows of it.
 func TestAResendThroughAnotherGatewayIsNotApplied(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "TW1") {
+	if openbug.Fails(t, "TW1", "actual  : int64(2)") {
 		return
 	}
 	ring, begun, outcomes := gated()

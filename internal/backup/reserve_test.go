@@ -189,7 +189,7 @@ func TestAccountsComeBackThoughOtherAppsTakeTheRoomThatTheyFree(t *testing.T) {
 
 func TestARestoreThatItsQuotaMakesDeleteFirstOutlastsHoldersThatFillMeanwhile(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FI2") {
+	if openbug.Fails(t, "FI2", "the import is partly done") {
 		return
 	}
 	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 1e5, valueLine("junk", 90_000))

@@ -307,7 +307,7 @@ func TestARestoreNamesTheMembersWhoseAddressesItChanges(t *testing.T) {
 
 func TestAPassOutlastsARestoreThatChangesItsMembersAddress(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FF2") {
+	if openbug.Fails(t, "FF2", "this pass has no right to the group") {
 		return
 	}
 	_, phone, _ := restoredAtAnotherAddress(t)

@@ -147,7 +147,7 @@ func TestARestoreGivesUpNoRoomForAKeyThatHasGone(t *testing.T) {
 
 func TestARestoreThatAnotherOvertakesKeepsTheAccounts(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FP4") {
+	if openbug.Fails(t, "FP4", "the second undid it") {
 		return
 	}
 	b := newTimeBank(t, 2)
@@ -190,7 +190,7 @@ func (b *besideAnApp) write(ctx context.Context) error {
 // Before the import and after it, the app uses under three quarters of its quota.
 func TestAnImportsPaddingLeavesARunningAppItsQuota(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FP5") {
+	if openbug.Fails(t, "FP5", "the app's writes beside the padding") {
 		return
 	}
 	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 2e5, listLine("list", 110, 999))

@@ -41,7 +41,7 @@ func (s *stoppedAmongAccounts) Do(ctx context.Context, t ringcohort.Txn) (ringco
 // The app lacks one of the file's keys, so the first run deletes all the junk that it does not need.
 func TestARestoreThatStopsAmongTheAccountsResumes(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "FT1") { // keys fall in the two arcs by chance
+	if openbug.MayFail(t, "FT1", "the rerun") { // keys fall in the two arcs by chance
 		return
 	}
 	b := newTimeBank(t, 3)

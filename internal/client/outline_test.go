@@ -165,10 +165,10 @@ func TestADeviceThatStaysLearnsWhomItsOutlinesCheckpointRevoked(t *testing.T) {
 }
 
 func TestADeviceKnowsWhomItsOutlinesCheckpointRevokedFromItsFirstRequest(t *testing.T) {
-	if openbug.Fails(t, "E12") {
+	if openbug.Fails(t, "E12", "the device knows of no revocation") {
 		return
 	}
 	_, phone, trust := outlinedDevice(t, wire.Key{7})
 	require.NoError(t, phone.Put("k", "v"))
-	require.True(t, trust.Revoked(wire.Key{7}))
+	require.True(t, trust.Revoked(wire.Key{7}), "the device knows of no revocation")
 }

@@ -15,7 +15,7 @@ import (
 
 func TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "CK2") {
+	if openbug.Fails(t, "CK2", "the watch has not given the value") {
 		return
 	}
 	r, app := simulated(t, sim.HostConfig{})
@@ -31,7 +31,7 @@ func TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout(t *testing.T) {
 	slow(2e6).Watch("list", 5*time.Second, func(state client.Result, _ error) { list = state })
 	require.True(t, r.RunUntil(time.Minute, func() bool { return len(list.Items) == 800 }))
 	slow(1e6).Watch("{club}value", 5*time.Second, func(state client.Result, _ error) { value = state })
-	require.True(t, r.RunUntil(3*time.Minute, func() bool { return len(value.Value) == 1<<20 }))
+	require.True(t, r.RunUntil(3*time.Minute, func() bool { return len(value.Value) == 1<<20 }), "the watch has not given the value")
 	keys := follow(t, slow(1e6), "club")
 	require.True(t, r.RunUntil(3*time.Minute, func() bool { return *keys == 1 }))
 }

@@ -28,7 +28,7 @@ func TestANamedWriteIsServedInEachPartOfAnArcThatSplitWhileItsAnswerWasLate(t *t
 }
 
 func TestANamedWriteIsServedAfterALateAnswerAndAnOutage(t *testing.T) {
-	if openbug.Fails(t, "FS1") {
+	if openbug.Fails(t, "FS1", "the write after the outage") {
 		return
 	}
 	h := newHeldUp(t)
@@ -37,5 +37,5 @@ func TestANamedWriteIsServedAfterALateAnswerAndAnOutage(t *testing.T) {
 	h.pass(30 * time.Second)
 	h.arcs[0].out = false
 	h.pass(30 * time.Second)
-	require.Equal(t, Committed, h.await(d, wire.ID{11}, timeout, add(h.x, 1)).Code)
+	require.Equal(t, Committed, h.await(d, wire.ID{11}, timeout, add(h.x, 1)).Code, "the write after the outage")
 }

@@ -190,10 +190,10 @@ func TestACapturedArcTakesAtMostFourSharesForEachWrite(t *testing.T) {
 }
 
 func TestACapturedArcTakesNoRoomFromOthers(t *testing.T) {
-	if openbug.Fails(t, "R212") {
+	if openbug.Fails(t, "R212", "shares that the captured arc took") {
 		return
 	}
-	require.Less(t, takenByALiar(t, 3), 1.0)
+	require.Less(t, takenByALiar(t, 3), 1.0, "shares that the captured arc took")
 }
 
 // loseLoans has a borrower go on from a copy that was made before its loans, as a recovery that accepts a loss may have it.

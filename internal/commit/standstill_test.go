@@ -66,7 +66,7 @@ func TestAnAttemptThatIsPlayedAgainWhileTimeStandsAppliesOnce(t *testing.T) {
 
 // Ids count against their app's quota for as long as they are kept.
 func TestAnArcWhoseLeapHasSettledForgetsRequestIDs(t *testing.T) {
-	if openbug.Fails(t, "R120") {
+	if openbug.Fails(t, "R120", "request ids that are kept") {
 		return
 	}
 	w, x, _ := standstill(t)
@@ -79,5 +79,5 @@ func TestAnArcWhoseLeapHasSettledForgetsRequestIDs(t *testing.T) {
 		}
 		return true
 	})
-	require.Zero(t, kept)
+	require.Zero(t, kept, "request ids that are kept")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe(t *testing.T) {
-	if openbug.Fails(t, "J46") {
+	if openbug.Fails(t, "J46", "a write to the key that was read") {
 		return
 	}
 	w, _, x, y := bank(t)
@@ -20,11 +20,11 @@ func TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe(t *testing.T) {
 	}}
 	require.Equal(t, Unavailable, w.await(newDriver(m, m, w.Trust, w.Signer, &w.Grant), wire.ID{2}, timeout, get(x), get(y)).Code)
 	w.pass(2 * time.Minute)
-	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{3}, timeout, add(x, 1)).Code)
+	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{3}, timeout, add(x, 1)).Code, "a write to the key that was read")
 }
 
 func TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc(t *testing.T) {
-	if openbug.Fails(t, "J28") {
+	if openbug.Fails(t, "J28", "the key in the other arc is still locked") {
 		return
 	}
 	h := newHeldUp(t)
@@ -34,7 +34,7 @@ func TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc(t *testing.T) {
 	h.machine.mute = true
 	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1), add(h.y, 1)).Code)
 	h.arcs[1].out = true
-	require.True(t, h.settle(get(h.x)))
+	require.True(t, h.settle(get(h.x)), "the key in the other arc is still locked")
 
 	h.ops = []wire.Op{add(h.x, 1), add(h.y, 1)}
 	h.play(h.kept[0])

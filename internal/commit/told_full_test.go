@@ -112,22 +112,22 @@ func TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFu
 
 // Such a call cannot be told from one that a new client with a slow clock makes on waking.
 func TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
-	if openbug.Fails(t, "R640") {
+	if openbug.Fails(t, "R640", "the stopped call has applied") {
 		return
 	}
 	h := newHeldUp(t)
 	key := h.stopBeforeAnAnswer(t, newDriver(h.machine, h.machine, h.Trust, h.Signer, &h.Grant), 2*time.Minute)
-	require.Zero(t, h.balance(key))
+	require.Zero(t, h.balance(key), "the stopped call has applied")
 }
 
 // The stop makes up for the time that the voters' clocks have lost since the client last heard them.
 func TestACallThatStopsAfterClocksWentBackUnheardDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
-	if openbug.Fails(t, "R640") {
+	if openbug.Fails(t, "R640", "the stopped call has applied") {
 		return
 	}
 	h := newHeldUp(t)
 	h.fallBehind(3 * time.Minute)
-	require.Zero(t, h.balance(h.stopBeforeAnAnswer(t, h.driver, 2*time.Minute)))
+	require.Zero(t, h.balance(h.stopBeforeAnAnswer(t, h.driver, 2*time.Minute)), "the stopped call has applied")
 }
 
 // A result that is behind the last one, counted on, need not be late. So the higher of the two must not date a call.
@@ -214,9 +214,9 @@ func TestANamedWriteIsServedAfterAClientsFirstAnswerWasHeardLate(t *testing.T) {
 }
 
 func TestANamedWriteIsServedJustAfterAnAnswerWasHeardLate(t *testing.T) {
-	if openbug.Fails(t, "FP3") {
+	if openbug.Fails(t, "FP3", "the write after the late answer") {
 		return
 	}
 	h := newHeldUp(t)
-	require.Equal(t, Committed, h.await(h.hearLate(t, false), wire.ID{11}, timeout, add(h.x, 1)).Code)
+	require.Equal(t, Committed, h.await(h.hearLate(t, false), wire.ID{11}, timeout, add(h.x, 1)).Code, "the write after the late answer")
 }

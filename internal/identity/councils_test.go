@@ -130,7 +130,7 @@ func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
 
 // Each puts the two others out, and each checkpoint reaches some peers first.
 func TestRemovalsOfWhichNoNoticeStandsLeaveASteward(t *testing.T) {
-	if openbug.Fails(t, "FG1") {
+	if openbug.Fails(t, "FG1", "no steward is left") {
 		return
 	}
 	r, charter := foundCouncilRing(1)
@@ -142,5 +142,5 @@ func TestRemovalsOfWhichNoNoticeStandsLeaveASteward(t *testing.T) {
 	}
 	trust, err := NewTrust(Ed25519, charter, alone(0), alone(1))
 	require.NoError(t, err)
-	require.NotEmpty(t, trust.Council().Stewards)
+	require.NotEmpty(t, trust.Council().Stewards, "no steward is left")
 }

@@ -64,8 +64,8 @@ func TestManyBusyPeersLeaveAnUplinkItsPace(t *testing.T) {
 
 func TestAMajorityOfNearLiarsCannotSlowAnUplink(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "N20") {
+	if openbug.Fails(t, "N20", "the uplink's pace") {
 		return
 	}
-	require.Greater(t, paceBesideNearPeers(t, true), 25.0)
+	require.Greater(t, paceBesideNearPeers(t, true), 25.0, "the uplink's pace")
 }

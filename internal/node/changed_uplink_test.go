@@ -12,7 +12,7 @@ import (
 
 func TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1720") {
+	if openbug.Fails(t, "R1720", "the slowed voter still coordinates") {
 		return
 	}
 	w := bySeat(t, func(_ int, peer *simring.PeerConfig) { peer.Link = lineOf(100) })
@@ -23,5 +23,5 @@ func TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes(t *testing.T) {
 		w.Run(time.Minute)
 		w.putEvery(60*time.Millisecond, 5*time.Second)
 	}
-	require.NotEqual(t, slowed.ID(), w.coordinator("k").ID())
+	require.NotEqual(t, slowed.ID(), w.coordinator("k").ID(), "the slowed voter still coordinates")
 }

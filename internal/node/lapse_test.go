@@ -164,7 +164,7 @@ func TestHoldersSayThatARecoveryLeftTheirBlocksOut(t *testing.T) {
 
 func TestACohortThatWasReplacedWhileItRanLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R40") {
+	if openbug.Fails(t, "R40", `expected: "yes"`) {
 		return
 	}
 	if w, err := writeBehindACut(t); err == nil {

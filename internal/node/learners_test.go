@@ -40,7 +40,7 @@ func TestALoneLearnerGivesNoStatementAndKeepsItsCopy(t *testing.T) {
 
 func TestAnArcCanBeRecoveredFromALearnersCopy(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R374") {
+	if openbug.Fails(t, "R374", "gave a statement") {
 		return
 	}
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})

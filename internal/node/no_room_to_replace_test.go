@@ -59,7 +59,7 @@ func TestAVoterWithRoomForTheDifferenceVotesAgain(t *testing.T) {
 
 func TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FQ2") {
+	if openbug.Fails(t, "FQ2", "no room:") {
 		return
 	}
 	w, voter := missOverwrites(t, 0.5)
@@ -77,7 +77,7 @@ func TestANewcomerRelievesAVoterWithNoRoomForTheDifference(t *testing.T) {
 // The voter has staged the new values of some keys, and the app then deletes three in four, and writes the rest again. Those would fit.
 func TestAVoterWhoseStageFilledItsDiskVotesAgainOnceTheDataHasShrunk(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FO2") {
+	if openbug.Fails(t, "FO2", "no room:") {
 		return
 	}
 	w, voter := missOverwrites(t, 0.5)

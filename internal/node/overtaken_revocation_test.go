@@ -113,7 +113,7 @@ func TestARevocationDuringACutBindsEveryArcOnceItHeals(t *testing.T) {
 
 func TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "KN11") {
+	if openbug.Fails(t, "KN11", "an arc saved the revoked key's write") {
 		return
 	}
 	r := revokeDuringACut(t, true)
@@ -122,7 +122,7 @@ func TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation(t *
 
 func TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FQ1") {
+	if openbug.Fails(t, "FQ1", "the revoked key read") {
 		return
 	}
 	r := revokeDuringACut(t, true)

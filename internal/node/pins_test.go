@@ -194,7 +194,7 @@ func TestADeviceThatMayOnlyReadExportsALedgerInUse(t *testing.T) {
 }
 
 func TestADeviceWithNoRightToSnapshotsExportsALedgerInUse(t *testing.T) {
-	if openbug.Fails(t, "R220") {
+	if openbug.Fails(t, "R220", "found no instant to export") {
 		return
 	}
 	exportLedgerBy(t, 5000, time.Second, func(w *world) *simring.App { return w.device(nil, true) })

@@ -15,7 +15,7 @@ import (
 
 func TestARecoveredArcFillsItsSeatsWithinAMinuteThoughCopiesAreSlow(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1320") {
+	if openbug.Fails(t, "R1320", "should have 7 item(s)") {
 		return
 	}
 	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 5e6 / 8, DownBytesPerSecond: 5e6 / 8}

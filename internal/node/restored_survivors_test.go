@@ -82,7 +82,7 @@ func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
 
 // A voter whose witness goes back with its disk says what a liar would: that it never halted, and doubts nothing.
 func TestARestoredSurvivorAndALiarDoNotBringBackTheReplacedGeneration(t *testing.T) {
-	if !openbug.Fails(t, "FJ10") {
+	if !openbug.Fails(t, "FJ10", `expected: "unavailable"`) {
 		restoreTwoSurvivors(t, true)
 	}
 }

@@ -14,7 +14,7 @@ import (
 // drafts another, and then the first is published again. The arc may refuse, or go on with new versions.
 func TestAnotherDraftDoesNotStartAGenerationAgain(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "CR20") {
+	if openbug.Fails(t, "CR20", "a lost write's version is given out again") {
 		return
 	}
 	w, restore, _ := loseWrites(t)

@@ -40,7 +40,7 @@ func (w *world) expectVersionAbove(lost uint64) {
 	w.put("k", "new")
 	got, err := w.app.Get("k")
 	require.NoError(w.t, err)
-	require.Greater(w.t, got.Version, lost)
+	require.Greater(w.t, got.Version, lost, "a lost write's version is given out again")
 }
 
 func TestDisksThatAreKnownToBeOldGiveNoVersionOutAgain(t *testing.T) {
@@ -63,7 +63,7 @@ func TestDisksThatAreKnownToBeOldGiveNoVersionOutAgain(t *testing.T) {
 
 func TestOldDisksThatRebootedGiveNoVersionOutAgain(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "OP30") {
+	if openbug.Fails(t, "OP30", "a lost write's version is given out again") {
 		return
 	}
 	w, restore, lost := loseWrites(t)

@@ -60,7 +60,7 @@ func TestNoWriteLandsMinutesLateThoughMostClocksGoBack(t *testing.T) {
 
 func TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "PC9") {
+	if openbug.Fails(t, "PC9", `actual  : "late"`) {
 		return
 	}
 	deliverLate(t, 3, time.Hour)

@@ -32,7 +32,7 @@ func TestACoordinatorOnOneMegabitStays(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ voters, valueBytes int }{{4, 30_000}, {19, 10_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			if c.voters == 19 && openbug.Fails(t, "R233") {
+			if c.voters == 19 && openbug.Fails(t, "R233", "outcome_unknown") {
 				return
 			}
 			writeOnSlowUplinks(t, c.voters, c.valueBytes, 125e3)

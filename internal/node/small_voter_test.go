@@ -14,7 +14,7 @@ import (
 
 func TestAVoterThatNobodyRelievesKeepsNearItsCapacity(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "KN15") {
+	if openbug.Fails(t, "KN15", "bytes that the voter holds") {
 		return
 	}
 	const capacity = 5 << 20
@@ -25,5 +25,5 @@ func TestAVoterThatNobodyRelievesKeepsNearItsCapacity(t *testing.T) {
 		w.Run(time.Minute)
 	}
 	held, _ := w.arcOf(w.Peers[0], "0")
-	require.Less(t, held.Bytes, uint64(2*capacity))
+	require.Less(t, held.Bytes, uint64(2*capacity), "bytes that the voter holds")
 }

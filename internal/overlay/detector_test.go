@@ -141,7 +141,7 @@ func overload(t *testing.T, seed uint64) {
 		p.lag = 0
 	}
 	w.Run(time.Minute)
-	require.Zero(t, w.condemned())
+	require.Zero(t, w.condemned(), "live peers that were taken for dead")
 	coordinator.PowerOff()
 	w.within(4500*time.Millisecond, seenDown(coordinator, w.running()...))
 }

@@ -11,7 +11,7 @@ import (
 
 func TestNoOverloadRaisesAFalseAlarm(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J50") {
+	if openbug.Fails(t, "J50", "live peers that were taken for dead") {
 		return
 	}
 	overload(t, 4660)
@@ -19,7 +19,7 @@ func TestNoOverloadRaisesAFalseAlarm(t *testing.T) {
 
 func TestEveryJoinAmongLiarsIsKnownInHalfAMinute(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J50") {
+	if openbug.Fails(t, "J50", "is wrong about its neighbour") {
 		return
 	}
 	joinAmongLiars(t, 129003, 0.01)

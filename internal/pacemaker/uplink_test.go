@@ -37,7 +37,7 @@ func TestALoadThatAnUplinkCannotCarryIsNotTakenForItsRate(t *testing.T) {
 }
 
 func TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers(t *testing.T) {
-	if openbug.Fails(t, "R1601") {
+	if openbug.Fails(t, "R1601", "the voter to which the role goes") {
 		return
 	}
 	l := &line{voter: newVoter(t, 0), bytesPerSecond: cable}
@@ -45,5 +45,5 @@ func TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers(t *testing.T) {
 	require.NotEmpty(t, l.asks)
 	l.willing = []int{2}
 	require.Equal(t, -1, l.send(3*time.Second, 1.5e6))
-	require.Equal(t, 2, l.send(3*time.Second, 3e6))
+	require.Equal(t, 2, l.send(3*time.Second, 3e6), "the voter to which the role goes")
 }

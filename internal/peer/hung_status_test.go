@@ -45,7 +45,7 @@ func TestStatusNamesAHungDiskThoughTheLoopWaitsForIt(t *testing.T) {
 
 func TestAPeerGoesOnAnsweringWhileItsDiskHangsOnANewLog(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R491") {
+	if openbug.Fails(t, "R491", "has not finished a sync") {
 		return
 	}
 	_, err := hangOnANewLog(t).Status(t.Context())

@@ -14,7 +14,7 @@ import (
 
 func TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "CK1") {
+	if openbug.Fails(t, "CK1", "the month is spent") {
 		return
 	}
 	const limit = 1_000_000

@@ -34,7 +34,7 @@ func TestVotersWarnOfASeatThatNoPeerHasRoomFor(t *testing.T) {
 }
 
 func TestADeadVoterGivesWayToAPeerThatItsArcsJustFit(t *testing.T) {
-	if openbug.Fails(t, "R1190") {
+	if openbug.Fails(t, "R1190", "the dead voter has kept its seat") {
 		return
 	}
 	requireReplacedInBothArcs(t, 0.85)

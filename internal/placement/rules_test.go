@@ -77,7 +77,7 @@ func TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise(t *testing.T) {
 
 // Both standbys die just before the upgrade, which in so small a ring is much of it.
 func TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead(t *testing.T) {
-	if openbug.Fails(t, "FO3") {
+	if openbug.Fails(t, "FO3", "the rules have not risen") {
 		return
 	}
 	r := newRingWith(t, wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 64}, 1, 6, 0)
@@ -95,5 +95,5 @@ func TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead(t *testing.
 		p.contact = p.sign(contact)
 		r.Run(5 * time.Second)
 	}
-	require.True(t, r.RunUntil(2*time.Minute, func() bool { return r.arcs[0].Rules > lineage.Rules }))
+	require.True(t, r.RunUntil(2*time.Minute, func() bool { return r.arcs[0].Rules > lineage.Rules }), "the rules have not risen")
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestVotersAreTheNearestWithinAMinuteThoughACopyIsSlow(t *testing.T) {
-	if openbug.Fails(t, "R170") {
+	if openbug.Fails(t, "R170", "arcs that are not ideal after 60 s") {
 		return
 	}
 	r := newRing(t, 1, 40, 0)

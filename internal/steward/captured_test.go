@@ -235,7 +235,7 @@ func TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint(t *testing.T) 
 }
 
 func TestAnArcWithNoHolderLeftCanBeStartedAgain(t *testing.T) {
-	if openbug.MayFail(t, "R85") {
+	if openbug.MayFail(t, "R85", "no voter or standby of arc") {
 		return
 	}
 	r := startHalves(t)

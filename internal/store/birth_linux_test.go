@@ -168,11 +168,11 @@ func TestAPowerCutOnBtrfsFeignsNoCopy(t *testing.T) {
 
 // An overlay passes on what btrfs says, and does not name it.
 func TestAPowerCutOnBtrfsFeignsNoCopyInAContainersLayer(t *testing.T) {
-	if openbug.Fails(t, "R730") {
+	if openbug.Fails(t, "R730", "the file's time of birth") {
 		return
 	}
 	birth := func(born int64) uint64 {
 		return birthOn(unix.OVERLAYFS_SUPER_MAGIC, &unix.Statx_t{Mask: unix.STATX_BTIME | unix.STATX_INO, Ino: 300, Btime: unix.StatxTimestamp{Sec: born}})
 	}
-	require.Equal(t, birth(1e9), birth(0))
+	require.Equal(t, birth(1e9), birth(0), "the file's time of birth")
 }

@@ -49,7 +49,7 @@ func TestAPurgeErasesAValueFromTheLastLevel(t *testing.T) {
 
 func TestAPurgeErasesWhatWasDeletedBeforeASnapshotOpened(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "FU2") {
+	if openbug.MayFail(t, "FU2", "Condition never satisfied") {
 		return
 	}
 	purgeAfterADeletion(t, func(s *Store) { require.Nil(t, s.Snapshot().Get([]byte("d1"))) })

@@ -179,7 +179,7 @@ func TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk(t *testing.T) {
 // ZFS cannot say what a snapshot keeps.
 func TestAStoreRefusesBlocksBeforeSnapshotsThatItCannotSeeEndItsDisk(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R660") {
+	if openbug.Fails(t, "R660", "no space left on device") {
 		return
 	}
 	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour}), nil, func(s *Store) {

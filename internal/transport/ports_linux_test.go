@@ -37,7 +37,7 @@ func TestAPeerCanListenAtThePortOfItsOwnConnection(t *testing.T) {
 
 func TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FU1") {
+	if openbug.Fails(t, "FU1", "address already in use") {
 		return
 	}
 	w := newWorld(t)

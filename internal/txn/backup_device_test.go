@@ -72,7 +72,7 @@ func TestABackupDevicesHoldsAreRationed(t *testing.T) {
 }
 
 func TestABackupDeviceHoldsNoWritePastItsTimeout(t *testing.T) {
-	if openbug.Fails(t, "J20") {
+	if openbug.Fails(t, "J20", "actual  : 0xd") {
 		return
 	}
 	a, _, x, _ := twoArcs(t)

@@ -49,7 +49,7 @@ func TestAParentsPinGivesBackOnlyWhatItKept(t *testing.T) {
 }
 
 func TestAnAppGrowsPastNoShareDuringARecount(t *testing.T) {
-	if openbug.Fails(t, "T8") {
+	if openbug.Fails(t, "T8", "the app has grown past its share") {
 		return
 	}
 	whole, lower, value := newArc(t, ring.Arc{}), ring.Arc{}.Halves()[0], strings.Repeat("v", 500_000)
@@ -58,11 +58,11 @@ func TestAnAppGrowsPastNoShareDuringARecount(t *testing.T) {
 		whole.do(put(whole.NameIn(lower, i), value))
 	}
 	a := testArc{whole.Split()[0], whole.requests}
-	require.False(t, resultOf(a.vote(a.request(put(a.NameIn(lower, 20), value)))).Verdict.Yes())
+	require.False(t, resultOf(a.vote(a.request(put(a.NameIn(lower, 20), value)))).Verdict.Yes(), "the app has grown past its share")
 }
 
 func TestAFullArcDoesNotGrowBySplitting(t *testing.T) {
-	if openbug.Fails(t, "D7") {
+	if openbug.Fails(t, "D7", "bytes stored after the splits") {
 		return
 	}
 	whole := newArc(t, ring.Arc{})
@@ -81,14 +81,14 @@ func TestAFullArcDoesNotGrowBySplitting(t *testing.T) {
 		half.Full = true
 		half.Commit()
 	}
-	require.Less(t, whole.stored(), before+before/32)
+	require.Less(t, whole.stored(), before+before/32, "bytes stored after the splits")
 }
 
 func TestNotEvenTheOwnerCanUnbalanceACurrency(t *testing.T) {
-	if openbug.Fails(t, "E9") {
+	if openbug.Fails(t, "E9", "the owner has made money") {
 		return
 	}
 	a := newArc(t, ring.Arc{})
 	mint := a.request(add(a.member(1).record(txn.RecordFunds), 5))
-	require.True(t, a.Admit(a.Vote(mint)) != nil || !resultOf(a.vote(mint)).Verdict.Yes())
+	require.True(t, a.Admit(a.Vote(mint)) != nil || !resultOf(a.vote(mint)).Verdict.Yes(), "the owner has made money")
 }

@@ -141,7 +141,7 @@ func TestARestoreMayBorrowAllOfAnEmptyArcsShare(t *testing.T) {
 }
 
 func TestAnAppThatIsOverALoweredQuotaGrowsInNoArc(t *testing.T) {
-	if openbug.Fails(t, "ST8") {
+	if openbug.Fails(t, "ST8", "expected: 0x5") {
 		return
 	}
 	a, b := lenders(t)

@@ -194,7 +194,7 @@ func TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget(t *testing.T) {
 }
 
 func TestOneGroupsBudgetDoesNotRefuseAnothersValue(t *testing.T) {
-	if openbug.Fails(t, "PC13") {
+	if openbug.Fails(t, "PC13", "expected: 0xb") {
 		return
 	}
 	a, _, index, photos := twoArcs(t)

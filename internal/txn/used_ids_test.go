@@ -116,7 +116,7 @@ func TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch(t *testing.T) 
 }
 
 func TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota(t *testing.T) {
-	if openbug.Fails(t, "OP27") {
+	if openbug.Fails(t, "OP27", "the app has used its quota") {
 		return
 	}
 	a, b, _, _ := twoArcs(t)

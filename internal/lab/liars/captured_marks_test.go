@@ -37,7 +37,7 @@ func (r *capturedRing) refusedByItself() wire.Entry {
 
 func TestACapturedArcWithNoAppsKeyCannotPassAHoldersBudget(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "PC27") {
+	if openbug.Fails(t, "PC27", "bytes that a holder keeps for the captured arc") {
 		return
 	}
 	r := smallCapturedRing(t)
@@ -50,5 +50,5 @@ func TestACapturedArcWithNoAppsKeyCannotPassAHoldersBudget(t *testing.T) {
 		}
 		r.commitEntries(entries...)
 	}
-	require.Less(t, bytesIn(r.holders[0], txn.Ranges(r.captured.Arc.Arc)...), int(smallBudget))
+	require.Less(t, bytesIn(r.holders[0], txn.Ranges(r.captured.Arc.Arc)...), int(smallBudget), "bytes that a holder keeps for the captured arc")
 }

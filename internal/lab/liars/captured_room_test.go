@@ -275,7 +275,7 @@ func leaveBesideJunk(t *testing.T, values byte, restarted bool) (r *capturedRing
 
 func replaceBesideJunk(t *testing.T, values byte, restarted bool) {
 	r, own := leaveBesideJunk(t, values, restarted)
-	require.Len(t, r.Voters(r.other.Arc.Start), 4)
+	require.Len(t, r.Voters(r.other.Arc.Start), 4, "the other arc's voters")
 	require.NotContains(t, r.Voters(r.other.Arc.Start), own[0])
 	require.NotContains(t, r.Voters(r.other.Arc.Start), own[1])
 }
@@ -328,7 +328,7 @@ func TestACapturedArcCannotMakeAHolderShedAnother(t *testing.T) {
 
 func TestACapturedArcCannotKeepAnotherFromFindingHolders(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R153") {
+	if openbug.Fails(t, "R153", "the other arc's voters") {
 		return
 	}
 	replaceBesideJunk(t, 105, true)

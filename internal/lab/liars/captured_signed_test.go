@@ -47,7 +47,7 @@ func TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc(t *testing.T) {
 
 func TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R331") {
+	if openbug.Fails(t, "R331", "ten times its budget") {
 		return
 	}
 	require.Less(t, smallCapturedRing(t).overfill(t), 40<<20, "ten times its budget")

@@ -176,7 +176,7 @@ func TestACoordinatorThatFeignsOverloadStopsNoWrite(t *testing.T) {
 
 func TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R147") {
+	if openbug.Fails(t, "R147", "no write was saved") {
 		return
 	}
 	answerOnlyTooLate(t, 100_000, func(submit *wire.Submit) bool { return submit.Msgsize() < 100_000 })

@@ -14,7 +14,7 @@ import (
 // The coordinator keeps a write, and serves the arc in blocks whose time stands still. Then it runs that write.
 func TestNoWriteLandsMinutesLateUnderACoordinatorThatHoldsTimeBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "PC9") {
+	if openbug.Fails(t, "PC9", `actual  : "late"`) {
 		return
 	}
 	w := quietWorld(t, 1)

@@ -19,7 +19,7 @@ import (
 // An honest voter loses its disk, and with it its seat and the checkpoint. It then hears only from one liar and two retired keys.
 func TestRetiredKeysCannotBorrowTheSignatureOfAWipedVoter(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J13") {
+	if openbug.Fails(t, "J13", "a proved read by a client that has the checkpoint") {
 		return
 	}
 	f := newForgers(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(6), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})

@@ -102,7 +102,7 @@ func expectPage(t *testing.T, name, want string) {
 }
 
 func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
-	marked := inTests(t, `openbug\.\w+\(\w+, "(\w+)"\)`)
+	marked := inTests(t, `openbug\.\w+\(\w+, "(\w+)", `)
 	for _, b := range readBugs(t) {
 		switch {
 		case b.issue != "" && !marked[b.id]:

@@ -1,13 +1,14 @@
 // Package openbug marks a test that shows a bug which is not yet fixed.
 //
 //	func TestAnOldDiskIsNoticed(t *testing.T) {
-//		if openbug.Fails(t, "K3") {
+//		if openbug.Fails(t, "K3", "the saved write is gone") {
 //			return
 //		}
 //		…
 //	}
 //
 // The test still runs, in a process of its own so that a panic counts too, and its failure is logged.
+// The mark names some text of that failure, so that a test whose set-up has broken does not pass for the bug.
 // Every marked bug has a line in docs/known-issues.md, unless its test shows a limit that no fix can reach.
 // With RINGCOHORT_OPEN_BUGS=fail the marks do nothing, and each such test fails like any other.
 // That shows each open bug's failure in full; the gain was not measured. It is off so that the suite can pass. Turn it on
@@ -38,18 +39,18 @@ type T interface {
 
 // Fails marks a test that fails on every run: one that passes is an error, until its mark is removed.
 // The test must return at once if the result is true, since it has then been run already.
-func Fails(t T, id string) (done bool) {
+func Fails(t T, id, failure string) (done bool) {
 	t.Helper()
-	return mark(t, id, t.Errorf)
+	return mark(t, id, failure, t.Errorf)
 }
 
 // MayFail is like Fails, for a test whose result depends on real time, and so may pass.
-func MayFail(t T, id string) (done bool) {
+func MayFail(t T, id, failure string) (done bool) {
 	t.Helper()
-	return mark(t, id, t.Logf)
+	return mark(t, id, failure, t.Logf)
 }
 
-func mark(t T, id string, passed func(format string, args ...any)) (done bool) {
+func mark(t T, id, failure string, passed func(format string, args ...any)) (done bool) {
 	t.Helper()
 	if os.Getenv(variable) == unmarked {
 		return false
@@ -59,6 +60,8 @@ func mark(t T, id string, passed func(format string, args ...any)) (done bool) {
 	switch {
 	case err != nil && !exited, !bytes.Contains(output, []byte("=== RUN   "+t.Name()+"\n")):
 		t.Errorf("the test of open bug %s did not run: %v\n%s", id, err, quote(output))
+	case exited && !bytes.Contains(output, []byte(failure)):
+		t.Errorf("the test of open bug %s failed without saying %q:\n%s", id, failure, quote(output))
 	case exited:
 		t.Logf("expected failure, for open bug %s:\n%s", id, quote(output))
 	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):

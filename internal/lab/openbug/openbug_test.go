@@ -20,12 +20,13 @@ func (w *witness) Errorf(format string, args ...any) { w.failed += fmt.Sprintf(f
 func TestAMarkJudgesItsTest(t *testing.T) {
 	const inner = "OPENBUG_TEST_INNER"
 	for name, c := range map[string]struct {
-		mark           func(T, string) bool
+		mark           func(T, string, string) bool
 		body           func(*testing.T)
 		logged, failed string
 	}{
 		"a failure is logged":  {mark: Fails, body: func(t *testing.T) { t.Error("lost a write") }, logged: "lost a write"},
-		"a panic is logged":    {mark: Fails, body: func(*testing.T) { panic("crashed") }, logged: "crashed"},
+		"a panic is logged":    {mark: Fails, body: func(*testing.T) { panic("lost a write") }, logged: "panic: lost a write"},
+		"another is an error":  {mark: MayFail, body: func(t *testing.T) { t.Error("no ring") }, failed: "failed without saying"},
 		"a pass is an error":   {mark: Fails, body: func(*testing.T) {}, failed: "remove its mark"},
 		"a skip is an error":   {mark: MayFail, body: func(t *testing.T) { t.SkipNow() }, failed: "was skipped"},
 		"a pass may be chance": {mark: MayFail, body: func(*testing.T) {}, logged: "passed"},
@@ -36,7 +37,7 @@ func TestAMarkJudgesItsTest(t *testing.T) {
 				t.Setenv(variable, "")
 			}
 			w := &witness{T: t}
-			if !c.mark(w, "A1") {
+			if !c.mark(w, "A1", "lost a write") {
 				c.body(t)
 				return
 			}

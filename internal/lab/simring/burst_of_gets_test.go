@@ -44,7 +44,7 @@ func TestAnswersThatNobodyWaitsForAreTakenBack(t *testing.T) {
 
 func TestUnwantedAnswersAreTakenBackOnEverySeed(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J61") {
+	if openbug.Fails(t, "J61", "bytes sent from 5 s after the last call ended") {
 		return
 	}
 	for seed := range uint64(16) {

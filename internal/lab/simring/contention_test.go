@@ -30,7 +30,7 @@ func requireNoFailure(t *testing.T, load func(s *shop, x, y string) *stream) {
 
 func TestContendedWritesCommitThoughNobodyTellsOfDeadlocks(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1200") {
+	if openbug.Fails(t, "R1200", "kept the keys busy until the timeout") {
 		return
 	}
 	requireNoFailure(t, func(s *shop, x, y string) *stream {
@@ -46,7 +46,7 @@ func TestContendedWritesCommitThoughNobodyTellsOfDeadlocks(t *testing.T) {
 
 func TestAuditsFailNoPayment(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J47") {
+	if openbug.Fails(t, "J47", "is overloaded or stalled") {
 		return
 	}
 	requireNoFailure(t, func(s *shop, x, y string) *stream {

@@ -26,7 +26,7 @@ func TestAnArcWorksOffACutsTransfersInTwentySeconds(t *testing.T) {
 
 func TestACutsBacklogFailsNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1050") {
+	if openbug.Fails(t, "R1050", "later writes answered") {
 		return
 	}
 	for shift := range uint64(8) {
@@ -34,7 +34,7 @@ func TestACutsBacklogFailsNoLaterWrite(t *testing.T) {
 		l.offer(5*time.Second, transfers)
 		later := l.offer(10*time.Second, transfers)[0]
 		l.Run(6 * time.Second)
-		require.Equal(t, len(later), later.answered())
+		require.Equal(t, len(later), later.answered(), "later writes answered")
 	}
 }
 

@@ -115,7 +115,7 @@ func TestAWipedPeerDoesNotLeaveOnAFormerVotersWord(t *testing.T) {
 
 func TestASoundPeerLeavesThoughAnotherArcIsOut(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FD2") {
+	if openbug.Fails(t, "FD2", "this peer holds nothing, but arc") {
 		return
 	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(24), Settings: wire.Settings{Voters: 4, ArcPeers: 6}})

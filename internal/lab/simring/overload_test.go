@@ -73,7 +73,7 @@ type overload struct {
 
 func (c overload) check(t *testing.T) {
 	best, flood := c.checkAllButTheRate(t)
-	assert.GreaterOrEqual(t, 10*flood.answered(), 9*best.answered())
+	assert.GreaterOrEqual(t, 10*flood.answered(), 9*best.answered(), "writes answered in the flood")
 }
 
 // checkAllButTheRate offers a load at a little over what the ring carries, then at three times that, and then at almost nothing.
@@ -101,7 +101,7 @@ func (c overload) checkAllButTheRate(t *testing.T) (best, flood loadCalls) {
 	assert.Greater(t, flood.refusedUnsent(), 0.75)
 	assert.Equal(t, len(others), others.answered())
 	assert.Equal(t, term, l.Arc(0).Term)
-	assert.Equal(t, len(ownAfter)+len(after), ownAfter.answered()+after.answered())
+	assert.Equal(t, len(ownAfter)+len(after), ownAfter.answered()+after.answered(), "writes answered after the flood")
 	assert.Less(t, after.wait(0.5), usual.wait(0.5)*5/4)
 	return best, flood
 }
@@ -114,7 +114,7 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 110}
 	t.Run("one app's writes", func(t *testing.T) { oneApp.checkAllButTheRate(t) })
 	t.Run("one app's rate", func(t *testing.T) {
-		if openbug.Fails(t, "R1042") {
+		if openbug.Fails(t, "R1042", "writes answered in the flood") {
 			return
 		}
 		for c := oneApp; c.ring.World.Seed <= 48 && !t.Failed(); c.ring.World.Seed++ { // about one seed in eight shows it
@@ -136,7 +136,7 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 
 func TestALedgersFloodOnSlowLinesEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1442") {
+	if openbug.Fails(t, "R1442", "writes answered after the flood") {
 		return
 	}
 	for _, ring := range []simring.Config{homeArcs(2, 7, 2), homeArcs(2, 7, 3)} { // few seeds show it on the faster lines
@@ -192,7 +192,7 @@ func TestTheSlowestLinesAllowedServeThePeak(t *testing.T) {
 
 func TestThreeMegabitsServeThePeak(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R233") {
+	if openbug.Fails(t, "R233", "writes answered at the peak") {
 		return
 	}
 	servesThePeak(t, 3)
@@ -211,7 +211,7 @@ func servesThePeak(t *testing.T, publicMbit float64) {
 	}}
 	calls := loadCalls(slices.Concat(l.offer(20*time.Second, l.puts(2*6, 1250), gets)...))
 	l.Run(6 * time.Second)
-	require.Equal(t, len(calls), calls.answered())
+	require.Equal(t, len(calls), calls.answered(), "writes answered at the peak")
 	require.Less(t, calls.wait(0.99), 2*time.Second)
 }
 
@@ -229,7 +229,7 @@ func TestOneFullDownlinkDoesNotStopAFloodedArc(t *testing.T) {
 
 func TestALongFloodKeepsItsRateThroughout(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1042") {
+	if openbug.Fails(t, "R1042", "saved in each 10 s") {
 		return
 	}
 	l := newLoadRig(t, homeArcs(1, 7, 5), 1, 4)
@@ -247,7 +247,7 @@ func TestALongFloodKeepsItsRateThroughout(t *testing.T) {
 
 func TestAFloodFromManyClientsStopsNoOtherApp(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J45") {
+	if openbug.Fails(t, "J45", "the other app's writes answered") {
 		return
 	}
 	l := newLoadRig(t, homeArcs(1, 7, 5), 24, 240)
@@ -255,5 +255,5 @@ func TestAFloodFromManyClientsStopsNoOtherApp(t *testing.T) {
 	light.from = []*simring.App{l.NewApp("other")}
 	others := l.offer(10*time.Second, light, l.puts(500, 1250))[0]
 	l.Run(6 * time.Second)
-	require.Equal(t, len(others), others.answered())
+	require.Equal(t, len(others), others.answered(), "the other app's writes answered")
 }

@@ -64,7 +64,7 @@ func TestPhonesCanRestartBesideAPublicVoterThatOffersNothing(t *testing.T) {
 
 func TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R914") {
+	if openbug.Fails(t, "R914", "it is known to be out") {
 		return
 	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(7), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}, DeclaredBytes: 25e6})
@@ -96,7 +96,7 @@ func TestAPhoneTakesADeadOnesSeatBesideAPublicVoterThatOffersNothing(t *testing.
 // The newcomers live, but their copies need 200 s.
 func TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J27") {
+	if openbug.Fails(t, "J27", "it is known to be out") {
 		return
 	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(7), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}, DeclaredBytes: 25e6})

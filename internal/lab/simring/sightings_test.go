@@ -18,7 +18,7 @@ import (
 
 func TestACrowdOfFirstContactsStopsNoArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J23") {
+	if openbug.Fails(t, "J23", "outcome_unknown") {
 		return
 	}
 	for seed := range uint64(6) { // it shows on about half of all rings
@@ -114,7 +114,7 @@ func TestAnArcAmongPhonesThatLosesHalfItsHoldersIsFinalInAMinute(t *testing.T) {
 // Not every seed shows the bug, and the first that does ends the test.
 func TestAnArcAmongMostlyPhonesReplacesItsLostVotersInAMinute(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J44") {
+	if openbug.Fails(t, "J44", "dead voters, on seed") {
 		return
 	}
 	for _, seed := range []uint64{10, 22, 7, 1, 2, 3, 4, 5, 6, 8, 9} {

@@ -360,7 +360,7 @@ func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
 
 func TestAnArcServesWhileASlowVoterSuppliesACopy(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "HO7") {
+	if openbug.Fails(t, "HO7", "has no super-majority") {
 		return
 	}
 	for megabytes := 12; megabytes < 18; megabytes++ {

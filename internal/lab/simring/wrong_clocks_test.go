@@ -64,7 +64,7 @@ func eachWrongClock(t *testing.T, test func(t *testing.T, by time.Duration, busy
 func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
-		if by == littleSlow && openbug.Fails(t, "PC24") {
+		if by == littleSlow && openbug.Fails(t, "PC24", "should not contain") {
 			return
 		}
 		w := fourVoters(t, 6)
@@ -81,7 +81,7 @@ func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
-		if by == littleSlow && openbug.Fails(t, "PC26") {
+		if by == littleSlow && openbug.Fails(t, "PC26", "the seats have changed hands") {
 			return
 		}
 		w := fourVoters(t, 4)
@@ -93,7 +93,7 @@ func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 			newcomers = append(newcomers, p)
 		}
 		w.pass(3*time.Minute, busy)
-		require.Equal(t, founders, indices(w.Voters(0)))
+		require.Equal(t, founders, indices(w.Voters(0)), "the seats have changed hands")
 		require.Zero(t, w.Arc(0).Epoch, "they have had no place meanwhile")
 		for _, p := range newcomers {
 			require.Contains(t, fmt.Sprint(p.Node.Status().Warnings), "clock")
@@ -110,7 +110,7 @@ func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 func TestACoordinatorWithAWrongClockLosesOnlyItsOwnSeat(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
-		if by == littleSlow && openbug.Fails(t, "PC24") {
+		if by == littleSlow && openbug.Fails(t, "PC24", "should not contain") {
 			return
 		}
 		w := fourVoters(t, 6)
@@ -144,7 +144,7 @@ func TestClocksThatMoveTogetherCostNoSeat(t *testing.T) {
 func TestAVoterThatStartsWithAWrongClockIsRelieved(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
-		if by == littleSlow && openbug.Fails(t, "PC24") {
+		if by == littleSlow && openbug.Fails(t, "PC24", "should not contain") {
 			return
 		}
 		w := fourVoters(t, 6)
@@ -180,7 +180,7 @@ func TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast(t *testing.T) {
 }
 
 func TestStandbysReplaceDeadVotersWhoseClocksAreAllFarOut(t *testing.T) {
-	if openbug.Fails(t, "FN3") {
+	if openbug.Fails(t, "FN3", "has no super-majority") {
 		return
 	}
 	replaceFastVoters(t, 10*time.Minute)
@@ -201,7 +201,7 @@ func replaceFastVoters(t *testing.T, by time.Duration) {
 }
 
 func TestAVoterWhoseClockIsPutRightVotesAgain(t *testing.T) {
-	if openbug.Fails(t, "CK5") {
+	if openbug.Fails(t, "CK5", "the voters once the clock is right") {
 		return
 	}
 	const year = 365 * 24 * time.Hour
@@ -211,5 +211,5 @@ func TestAVoterWhoseClockIsPutRightVotesAgain(t *testing.T) {
 	w.pass(time.Minute, true)
 	wrong.StepClock(year)
 	w.pass(time.Minute, true)
-	require.ElementsMatch(t, nearest, indices(w.Voters(0)))
+	require.ElementsMatch(t, nearest, indices(w.Voters(0)), "the voters once the clock is right")
 }

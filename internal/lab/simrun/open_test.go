@@ -51,7 +51,7 @@ func TestAnArcSettlesThoughItsMachinesPause(t *testing.T) {
 // Without the pauses, every transfer is answered.
 func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J41") {
+	if openbug.Fails(t, "J41", "unavailable:") {
 		return
 	}
 	s, err := scenario.Parse([]byte(`{
@@ -72,7 +72,7 @@ func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 
 func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J39") {
+	if openbug.Fails(t, "J39", "requests answered in the cut") {
 		return
 	}
 	eachSeed(t, `{
@@ -82,13 +82,13 @@ func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
 		            {"op": "get", "data": "a", "per_second": 24, "one_app": true, "hot": 1}],
 		"faults": [{"at": "5s", "kind": "partition", "share": 0.3, "for": "30s"}]}`, 20, func(verdict *check.Verdict) {
 		cut := verdict.Cuts[0]
-		require.GreaterOrEqual(t, float64(cut.Answered), 0.999*float64(cut.Servable))
+		require.GreaterOrEqual(t, float64(cut.Answered), 0.999*float64(cut.Servable), "requests answered in the cut")
 	})
 }
 
 func TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J40") {
+	if openbug.Fails(t, "J40", "seated_copies is broken") {
 		return
 	}
 	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "seated_copies"))
@@ -96,7 +96,7 @@ func TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm(t *testing.T) {
 
 func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "E32") {
+	if openbug.Fails(t, "E32", "settles is broken") {
 		return
 	}
 	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "settles"))
@@ -105,7 +105,7 @@ func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {
 // Few seeds show the bug, and any change to what peers send may move it to others.
 func TestANewcomerAmidMuchChurnGetsItsVote(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "J50") {
+	if openbug.MayFail(t, "J50", "settles is broken") {
 		return
 	}
 	text, err := os.ReadFile("../../../scenarios/audit-members.json")

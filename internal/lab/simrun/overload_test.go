@@ -45,7 +45,7 @@ func TestACutDoesNotOverloadARingWithLittleCPUToSpare(t *testing.T) {
 // With eight cores it keeps every promise. With one it need not answer all, but each arc should answer something.
 func TestARingWithFarTooLittleCPUAnswersWhatItCan(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J24") {
+	if openbug.Fails(t, "J24", "serves is broken") {
 		return
 	}
 	s, err := scenario.Parse([]byte(`{
