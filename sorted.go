@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -22,8 +23,6 @@ import (
 const (
 	// MaxSortedKeys is the most keys that a group may have for Sorted.
 	MaxSortedKeys = 100_000
-	// sortedGroups is how many groups' names a client keeps.
-	sortedGroups = 16
 	// maxResets is how often one call may have to list a group again.
 	maxResets = 6
 	// maxNamePages is enough for every such listing of the largest group.
@@ -45,19 +44,11 @@ type Range struct {
 	Limit int
 }
 
-// sortedNames is a group's names as of a cursor. It never changes.
-type sortedNames struct {
-	names []string
-	// nameless has the keys whose names cannot be unsealed, by their blinded ones.
-	nameless map[string]Unreadable
-	cursor   string
-}
-
 // changesOfGroup reads a page of one group's changes.
 type changesOfGroup func(cursor string, values bool) (Changes, error)
 
 // Sorted reads a page of a group's keys in order. The first call for a group fetches all its names, and later ones
-// what has changed. A page is of one instant.
+// what has changed, or what it had no time for. A page is of one instant.
 func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error) {
 	if err := client.CheckPrefix(group, r.Prefix); err != nil {
 		return Page{}, err
@@ -86,7 +77,7 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 		}
 		return page, err
 	}
-	known, err := c.namesOf(group, changes)
+	known, err := c.sorted.update(ctx, group, func(known sortedNames) (sortedNames, error) { return c.namesSince(known, group, changes) })
 	if err != nil {
 		return Page{}, err
 	}
@@ -253,8 +244,9 @@ func (r Range) pick(names []string) (page []string, more bool) {
 	return page, end > limit
 }
 
-func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, error) {
-	known, _ := c.sorted.Get(group)
+// namesSince brings a group's names up to date. With an error, it gives those from which the next call should go on.
+func (c *Client) namesSince(before sortedNames, group string, changes changesOfGroup) (sortedNames, error) {
+	known := before
 	exists, count := map[string]bool{}, len(known.names)
 	note := func(name string, now bool) {
 		was, noted := exists[name]
@@ -270,12 +262,12 @@ func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, err
 	}
 	for more, pages := true, 0; more; pages++ {
 		if pages == maxNamePages {
-			c.sorted.Remove(group) // a new listing may be shorter than the changes
-			return known, errOutrun(group)
+			return sortedNames{}, errOutrun(group) // a new listing may be shorter than the changes
 		}
 		page, err := changes(known.cursor, false)
 		if err != nil {
-			return known, err
+			known.names = merged(known.names, exists)
+			return known, unfinishedListing(err, pages, count)
 		}
 		if known.cursor, more = page.Cursor, page.More; page.Reset {
 			known.names, count = nil, 0
@@ -292,12 +284,22 @@ func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, err
 		}
 		known.nameless = c.namelessAfter(known.nameless, page)
 		if count > MaxSortedKeys && (!more || count > 2*MaxSortedKeys || known.names == nil) {
-			return known, client.Errorf(client.CodeTooLarge, "the group %q has over %d keys, too many to sort: list it, or follow its changes", group, MaxSortedKeys)
+			return before, client.Errorf(client.CodeTooLarge, "the group %q has over %d keys, too many to sort: list it, or follow its changes", group, MaxSortedKeys)
 		}
 	}
 	known.names = merged(known.names, exists)
-	c.sorted.Add(group, known)
 	return known, nil
+}
+
+// unfinishedListing keeps a call that only ran out of time from blaming the voters alone.
+func unfinishedListing(err error, pages, names int) error {
+	failure, ok := errors.AsType[*Error](err)
+	if !ok || pages == 0 || !failure.Retryable() {
+		return err
+	}
+	told := *failure // several requests may share one
+	told.Message = fmt.Sprintf("%d of the group's names have been fetched, and the next call goes on from there; the last page gave: %s", names, told.Message)
+	return &told
 }
 
 // namelessAfter applies a page of changes to a copy of the keys that have no name. It keeps at most MaxSortedKeys.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,7 +33,6 @@ func TestSortedEndsThoughItsGroupChangesFasterThanItsLine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, reads := &Client{timeout: time.Millisecond}, 0
-			c.sorted, _ = lru.New[string, sortedNames](1)
 			_, err := c.sortedBy(t.Context(), "g", Range{}, func(_ string, values bool) (Changes, error) {
 				reads++
 				require.Less(t, reads, 3000)

@@ -3,7 +3,6 @@ package ringcohort
 import (
 	"testing"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -12,7 +11,6 @@ func TestSortedEndsThoughItsGroupKeepsBeingReset(t *testing.T) {
 	for _, sound := range []int{0, 1} {
 		for resets, want := range map[int]error{maxResets: nil, 100: ErrUnavailable} {
 			c, reads := new(Client), 0
-			c.sorted, _ = lru.New[string, sortedNames](1)
 			_, err := c.sortedBy(t.Context(), "g", Range{}, func(string, bool) (Changes, error) {
 				reads++
 				reset := reads > sound && reads <= sound+resets
