@@ -1,6 +1,9 @@
 package commit
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A signed attempt outlives its process, in the kernel's buffers or at a peer. So none is signed until a note of it is
 // stored where the next driver will look. A note at Close, or with the error, would miss a crash and a quick restart.
@@ -13,6 +16,8 @@ type Notebook interface {
 	Erase(name string)
 	// Erased reports whether any driver has dropped a note.
 	Erased(name string) bool
+	// Age is how long ago a note that has not been erased was written.
+	Age(name string) time.Duration
 }
 
 // notes is a driver's use of its Notebook. One is written at a time, for all the attempts that have been dated meanwhile.

@@ -54,7 +54,7 @@ func (d *Driver) RecallUnsettled(source string, app wire.ID, writes []UnsettledW
 		return false
 	}
 	for _, w := range writes {
-		d.expose(source, w)
+		d.expose(source, w).recalled = true
 	}
 	return true
 }
