@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/client"
 )
 
@@ -346,7 +347,7 @@ func (c *Client) entriesOf(ctx context.Context, names []string) (page Page, read
 	read = func(ops []Op) error {
 		reply, err := c.Do(ctx, Txn{Ops: ops})
 		unreadable := errors.Is(err, ErrUnreadable)
-		if len(ops) > 1 && (unreadable || errors.Is(err, ErrTooLarge)) {
+		if len(ops) > 1 && (unreadable || errors.Is(err, ErrTooLarge) && !errors.Is(err, callers.ErrNoMemory)) {
 			return cmp.Or(read(ops[:len(ops)/2]), read(ops[len(ops)/2:]))
 		}
 		mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -19,6 +20,8 @@ const heartbeat = 15 * time.Second
 type event struct {
 	heading string
 	data    any
+	// bytes is what it takes until it has been sent.
+	bytes int
 }
 
 func (g *gateway) watch(w http.ResponseWriter, r request) error {
@@ -28,7 +31,7 @@ func (g *gateway) watch(w http.ResponseWriter, r request) error {
 		for result, err := range g.client.Watch(ctx, r.name) {
 			if id := strconv.FormatUint(result.Version, 10); id != lastID || err != nil {
 				lastID = id
-				send(event{"event: change\nid: " + id + "\n", txnjson.Got(r.name, result)}, err)
+				send(event{"event: change\nid: " + id + "\n", txnjson.Got(r.name, result), callers.SizeOf(result)}, err)
 			}
 		}
 	})
@@ -41,13 +44,20 @@ func stream(w http.ResponseWriter, r request, firstRead error, follow func(ctx c
 		return firstRead
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
 	events := make(chan event)
+	defer func() {
+		cancel()
+		for range events { //nolint:revive // nothing may be charged once the request has ended
+		}
+	}()
 	go func() {
 		defer close(events)
 		follow(ctx, func(next event, err error) {
 			if err != nil {
-				next = event{"event: problem\n", txnjson.ProblemOf(err)}
+				next = event{heading: "event: problem\n", data: txnjson.ProblemOf(err)}
+			}
+			if r.held.Charge(next.bytes) != nil {
+				cancel() // the watcher comes back with its last id
 			}
 			select {
 			case events <- next:
@@ -60,6 +70,7 @@ func stream(w http.ResponseWriter, r request, firstRead error, follow func(ctx c
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the events back
 	comment := event{heading: ": watching\n"}
 	for next, open := comment, true; open && ctx.Err() == nil && next.send(w); {
+		r.held.Add(-next.bytes)
 		select {
 		case next, open = <-events:
 		case <-time.After(heartbeat):

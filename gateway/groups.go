@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -87,7 +88,7 @@ func (g *gateway) watchGroup(w http.ResponseWriter, r request, cursor string) er
 	_, err := g.client.Changes(r.Context(), r.name, cursor, 1)
 	return stream(w, r, err, func(ctx context.Context, send func(event, error)) {
 		for page, err := range g.client.WatchGroup(ctx, r.name, cursor) {
-			send(event{"event: changes\nid: " + page.Cursor + "\n", txnjson.ChangesOf(page)}, err)
+			send(event{"event: changes\nid: " + page.Cursor + "\n", txnjson.ChangesOf(page), callers.SizeOf(page)}, err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
+	"errors"
 	"hash"
 	"net/http"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -103,6 +105,15 @@ func (r request) writeBody(limit int64, what string) ([]byte, error) {
 		return nil, err
 	}
 	if err := txnjson.CheckSize(r.ContentLength, limit, what); err != nil {
+		return nil, err
+	}
+	most := r.ContentLength
+	if most < 0 {
+		most = limit
+	}
+	if err := r.held.Charge(int(most)); errors.Is(err, ringcohort.ErrUnavailable) {
+		return nil, overloaded(r.Request, "the gateway's memory is taken by other callers' data")
+	} else if err != nil {
 		return nil, err
 	}
 	body, err := txnjson.ReadAtMost(r.body, limit, what)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
@@ -36,21 +37,39 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	fails := func(key ringcohort.Result) bool {
+		return match.given && !match.any && !slices.Contains(match.strong, key.Version)
+	}
+	unmodified := func(key ringcohort.Result) bool {
+		return noneMatch.any || slices.Contains(slices.Concat(noneMatch.strong, noneMatch.weak), key.Version)
+	}
+	headOfItems := func(key ringcohort.Result) bool { return r.Method == http.MethodHead && key.Kind.HasItems() }
 	var result ringcohort.Result
-	if page != nil {
+	if match.given || noneMatch.given || r.Method == http.MethodHead { // the answer may need no contents
+		reply, err := g.client.Do(r.Context(), client.VersionOf(r.name))
+		if err != nil {
+			return err
+		}
+		result = reply.Results[0]
+	}
+	switch {
+	case result.Found && (page == nil || result.Kind.HasItems()) && (fails(result) || unmodified(result) || headOfItems(result)):
+	case page != nil:
 		result, err = g.client.Items(r.Context(), *page)
-	} else {
+	default:
 		result, err = g.client.Get(r.Context(), r.name)
 	}
 	if err != nil {
 		return err
 	}
-	tag(w, result)
-	if match.given && !match.any && !slices.Contains(match.strong, result.Version) {
+	switch tag(w, result); {
+	case fails(result):
 		return txnjson.Errorf("check_failed", "the key is at version %d", result.Version)
-	}
-	if noneMatch.any || slices.Contains(slices.Concat(noneMatch.strong, noneMatch.weak), result.Version) {
+	case unmodified(result):
 		w.WriteHeader(http.StatusNotModified)
+		return nil
+	case headOfItems(result):
+		w.Header().Set("Content-Type", "application/json")
 		return nil
 	}
 	if page != nil { // its reader needs the ids
@@ -183,6 +202,9 @@ func (g *gateway) txn(w http.ResponseWriter, r request) error {
 	reply, err := g.client.Do(r.Context(), txn)
 	if err != nil {
 		return err
+	}
+	if txn.Writes() { // the client has charged for a read
+		r.held.Add(callers.SizeOf(reply))
 	}
 	answer(w, txnjson.ReplyTo(txn, reply))
 	return nil

@@ -29,6 +29,8 @@ type command struct {
 	counts func(ringcohort.Result) int64
 	// edits is whether run needs its key to have been read, though blind ops would not.
 	edits bool
+	// brief is whether run needs no value and no item.
+	brief bool
 	// bestAlone is whether run, in a draft of its own, checks less than its key's version.
 	bestAlone bool
 	// tail is how many of its list's newest items run is likely to need.
@@ -59,17 +61,17 @@ var commands = map[string]command{
 	"flushdb":  {most: 1, writes: true, walks: flush},
 	"flushall": {most: 1, writes: true, walks: flush},
 
-	"time":   {keys: all, run: timeNow},
+	"time":   {keys: all, brief: true, run: timeNow},
 	"getdel": {least: 1, most: 1, keys: first, writes: true, run: getdel},
 	"get":    {least: 1, most: 1, keys: first, run: get},
 	"mget":   {least: 1, most: many, keys: all, run: mget},
 	"set":    {least: 2, most: many, keys: first, writes: true, run: set, blind: setBlind},
-	"setnx":  {least: 2, most: 2, keys: first, writes: true, run: setnx},
+	"setnx":  {least: 2, most: 2, keys: first, writes: true, brief: true, run: setnx},
 	"mset":   {least: 2, most: many, keys: ofPairs, writes: true, run: mset, blind: msetBlind},
-	"del":    {least: 1, most: many, keys: all, writes: true, bestAlone: true, run: del},
-	"unlink": {least: 1, most: many, keys: all, writes: true, bestAlone: true, run: del},
-	"exists": {least: 1, most: many, keys: all, run: exists},
-	"type":   {least: 1, most: 1, keys: first, run: typeOf},
+	"del":    {least: 1, most: many, keys: all, writes: true, bestAlone: true, brief: true, run: del},
+	"unlink": {least: 1, most: many, keys: all, writes: true, bestAlone: true, brief: true, run: del},
+	"exists": {least: 1, most: many, keys: all, brief: true, run: exists},
+	"type":   {least: 1, most: 1, keys: first, brief: true, run: typeOf},
 	"incr":   increment(1, +1),
 	"decr":   increment(1, -1),
 	"incrby": increment(2, +1),
@@ -82,14 +84,14 @@ var commands = map[string]command{
 	"pexpire":     expire("pexpire", "px"),
 	"expireat":    expire("expireat", "exat"),
 	"pexpireat":   expire("pexpireat", "pxat"),
-	"persist":     {least: 1, most: 1, keys: first, writes: true, run: persist},
+	"persist":     {least: 1, most: 1, keys: first, writes: true, brief: true, run: persist},
 	"ttl":         timeLeft("ex"),
 	"pttl":        timeLeft("px"),
 	"expiretime":  timeLeft("exat"),
 	"pexpiretime": timeLeft("pxat"),
 
-	"rpush":  {least: 2, most: many, keys: first, writes: true, run: rpush, blind: rpushBlind, counts: numberOf},
-	"llen":   {least: 1, most: 1, keys: first, run: llen},
+	"rpush":  {least: 2, most: many, keys: first, writes: true, brief: true, run: rpush, blind: rpushBlind, counts: numberOf},
+	"llen":   {least: 1, most: 1, keys: first, brief: true, run: llen},
 	"lrange": {least: 3, most: 3, keys: first, run: lrange, tail: tailOfRange},
 	"lindex": {least: 2, most: 2, keys: first, run: lindex, tail: tailOfRange},
 	"ltrim":  {least: 3, most: 3, keys: first, writes: true, edits: true, run: ltrim, blind: ltrimBlind},

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 )
 
 const (
@@ -67,13 +68,15 @@ func (c *conversation) greet(ctx context.Context) (authorised bool) {
 
 func (c *conversation) serve(ctx context.Context) {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
-	arrived := newInbox()
+	arrived, replying := newInbox(c.limits), c.limits.NewAccount()
 	var reader sync.WaitGroup
 	reader.Go(func() { arrived.fill(working, c.in, &c.trail) })
 	defer func() {
 		stop()
 		_ = c.conn.SetReadDeadline(time.Now())
 		reader.Wait()
+		arrived.held.Release()
+		replying.Release()
 		c.linger()
 	}()
 	defer context.AfterFunc(ctx, func() {
@@ -111,7 +114,9 @@ func (c *conversation) serve(ctx context.Context) {
 		if c.patient && answered.After(since) {
 			since = answered
 		}
-		replies := c.handleSome(working, waiting, since.Add(c.timeout))
+		replies := c.handleSome(callers.With(working, replying), waiting, since.Add(c.timeout))
+		replying.Release()
+		replying.Add(sizeOf(replies))
 		arrived.done(len(replies))
 		behindDoubt = max(0, behindDoubt-len(replies))
 		if slices.ContainsFunc(replies, inDoubt) {
@@ -124,6 +129,7 @@ func (c *conversation) serve(ctx context.Context) {
 		if c.trail.answer(len(replies), func() error { return c.send(replies) }) != nil {
 			return
 		}
+		replying.Release()
 		answered = time.Now()
 	}
 }
@@ -159,6 +165,8 @@ func (c *conversation) reply(reply any) { _, _ = c.out.Write(c.encode(c.out.Avai
 func (c *conversation) explain(end error) {
 	if malformed, ok := errors.AsType[protocolError](end); ok {
 		_, _ = c.out.Write(redcon.AppendError(nil, "ERR "+malformed.Error()))
+	} else if end == errNoMemory {
+		_, _ = c.out.Write(redcon.AppendError(nil, end.Error()))
 	}
 }
 

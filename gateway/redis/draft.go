@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	core "github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -23,6 +24,8 @@ type draft struct {
 	now time.Time
 	// marks is whether load asks for a mark with each absent key.
 	marks bool
+	// brief is whether load leaves values and items out. It cannot ask for marks too.
+	brief bool
 	// alone is whether the draft is of one command, with nothing watched.
 	alone bool
 	// contended is whether an earlier draft of it lost to another write.
@@ -94,7 +97,11 @@ func (d *draft) load(keys []string) error {
 		return nil
 	}
 	ops := slices.Concat(txn.Ops, tails)
-	reply, err := d.client.Do(d.ctx, ringcohort.Txn{Ops: ops})
+	withTails := ringcohort.Txn{Ops: ops}
+	if d.brief {
+		withTails = core.Brief(withTails)
+	}
+	reply, err := d.client.Do(d.ctx, withTails)
 	if len(tails) > 0 && errors.Is(err, ringcohort.ErrTooLarge) {
 		reply, err = d.client.Do(d.ctx, txn)
 	}
@@ -111,6 +118,19 @@ func (d *draft) load(keys []string) error {
 		}
 	}
 	return err
+}
+
+// loadMarks reads each key's version, or its mark if it is absent. They need not be of one instant.
+func (d *draft) loadMarks(keys []string) error {
+	d.brief = true
+	if err := d.load(keys); err != nil {
+		return err
+	}
+	for _, c := range d.order {
+		c.read = c.stored.Found
+	}
+	d.brief, d.marks = false, true
+	return d.load(keys)
 }
 
 // loadWithKinds is load, with more keys that are only to be overwritten. Of those only the kinds matter.

@@ -148,7 +148,7 @@ func getex(d *draft, args []string) any {
 // expire makes EXPIRE and its kin.
 func expire(name, timing string) command {
 	return command{
-		least: 2, most: many, keys: first, writes: true, counts: countsAsKey,
+		least: 2, most: many, keys: first, writes: true, brief: true, counts: countsAsKey,
 		run: func(d *draft, args []string) any {
 			conditions, refusal := parseConditions(args[2:])
 			if refusal != "" {
@@ -205,7 +205,7 @@ func persist(d *draft, args []string) any {
 // timeLeft makes TTL and its kin. A live key has at least 1 ms, since rate limiters take 0 for a window's end.
 func timeLeft(timing string) command {
 	u := units[timing]
-	return command{least: 1, most: 1, keys: first, run: func(d *draft, args []string) any {
+	return command{least: 1, most: 1, keys: first, brief: true, run: func(d *draft, args []string) any {
 		c := d.cell(args[0])
 		ms := c.expiry.date(d.now).UnixMilli()
 		switch {

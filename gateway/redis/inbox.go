@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternfield/ringcohort/internal/callers"
 )
 
 // maxAheadBytes is how much of a pipeline a client may send before it reads any replies.
@@ -16,8 +18,12 @@ const maxAheadBytes = 64 << 20
 // before it reads is not blocked, and one that has gone is noticed.
 type inbox struct {
 	room *semaphore.Weighted
+	// reading counts the command that is being read, and held those that wait.
+	reading, held *callers.Account
 	// changed is signalled, without waiting, whenever waiting or end does.
 	changed chan struct{}
+	// freed is signalled likewise whenever commands are done.
+	freed chan struct{}
 
 	mu      sync.Mutex
 	waiting [][][]byte
@@ -27,8 +33,36 @@ type inbox struct {
 	end error
 }
 
-func newInbox() *inbox {
-	return &inbox{room: semaphore.NewWeighted(maxAheadBytes), changed: make(chan struct{}, 1)}
+func newInbox(limits *callers.Limits) *inbox {
+	ahead := min(maxAheadBytes, max(limits.HeldBytes()/4, maxCommandBytes)) // one pipeline leaves room for others
+	return &inbox{
+		reading: limits.NewAccount(), held: limits.NewAccount(), room: semaphore.NewWeighted(ahead),
+		changed: make(chan struct{}, 1), freed: make(chan struct{}, 1),
+	}
+}
+
+func signal(on chan struct{}) {
+	select {
+	case on <- struct{}{}:
+	default:
+	}
+}
+
+// charge slows a pipeline down while memory is short. It fails only once nothing of the connection's own is left to wait for.
+func (b *inbox) charge(ctx context.Context, to *callers.Account, bytes int) error {
+	for {
+		waiting, _ := b.look()
+		if to.Charge(bytes) == nil {
+			return nil
+		} else if len(waiting) == 0 {
+			return errNoMemory
+		}
+		select {
+		case <-b.freed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func bytesOf(words [][]byte) (bytes int64) {
@@ -40,11 +74,15 @@ func bytesOf(words [][]byte) (bytes int64) {
 
 // fill reads until that fails or ctx ends.
 func (b *inbox) fill(ctx context.Context, from *bufio.Reader, trail *trail) {
+	charge := func(bytes int) error { return b.charge(ctx, b.reading, bytes) }
 	for err := error(nil); err == nil; {
 		var words [][]byte
 		together := from.Buffered() > 0
-		if words, err = readCommand(from, maxCommandBytes); err == nil {
+		if words, err = (&parser{from, maxCommandBytes, charge}).command(); err == nil {
 			err = b.room.Acquire(ctx, bytesOf(words))
+		}
+		if b.reading.Release(); err == nil {
+			err = b.charge(ctx, b.held, int(bytesOf(words)))
 		}
 		if err != nil {
 			trail.ended(err)
@@ -56,10 +94,7 @@ func (b *inbox) fill(ctx context.Context, from *bufio.Reader, trail *trail) {
 			b.waiting, b.arrivals = append(b.waiting, words), append(b.arrivals, time.Now())
 		}
 		b.mu.Unlock()
-		select {
-		case b.changed <- struct{}{}:
-		default:
-		}
+		signal(b.changed)
 	}
 }
 
@@ -82,7 +117,9 @@ func (b *inbox) done(count int) {
 	defer b.mu.Unlock()
 	for _, words := range b.waiting[:count] {
 		b.room.Release(bytesOf(words))
+		b.held.Add(-int(bytesOf(words)))
 	}
 	clear(b.waiting[:count])
 	b.waiting, b.arrivals = b.waiting[count:], b.arrivals[count:]
+	signal(b.freed)
 }

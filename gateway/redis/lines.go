@@ -1,18 +1,19 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-// Transactions that would read and then write the same keys share one draft, whatever their connections. Otherwise a hot
+// Transactions that would read and then write a key in common share one draft, whatever their connections. Otherwise a hot
 // rate limit would pass one hit for each read and commit, and the others would run again.
 
 // draftWork is what one script may take. A draft that ran for much longer would lose to any other gateway's writes.
@@ -20,42 +21,51 @@ const draftWork = 100 * time.Millisecond
 
 var errKeysKept = txnjson.Errorf("unavailable", "nothing was changed: earlier writes kept these keys until the timeout")
 
-// lines has those that wait, by their keys. There is an entry for as long as some with those keys are running.
+// lines gives each key the line that is using it, and counts that line's waiters who name it.
 type lines struct {
 	mu      sync.Mutex
-	waiting map[string][]*waiter
+	byKey   map[string]*line
+	holders map[string]int
 }
+
+// line is served by one goroutine, until nobody waits.
+type line struct{ waiting []*waiter }
 
 type waiter struct {
 	calls []call
-	due   time.Time
+	// holds are those of its keys that no other line had.
+	keys, holds []string
+	due         time.Time
 	// reply gets those of the calls, or an error.
 	reply chan any
 }
 
-// lineOf names the line for a transaction, or is empty for one that is better run by itself.
-func lineOf(calls []call) string {
+// lineOf gives the keys by which a transaction joins a line, or nil for one that is better run by itself.
+func lineOf(calls []call) []string {
 	var keys []string
 	conflicts := false
 	for _, c := range calls {
 		if c.run == nil { // it needs its own session
-			return ""
+			return nil
 		}
 		keys, conflicts = append(keys, c.keys(c.args)...), conflicts || c.writes && !c.overwrites()
 	}
 	if !conflicts || len(keys) == 0 || len(calls) == 1 && calls[0].bestAlone {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("%q", slices.Compact(slices.Sorted(slices.Values(keys))))
+	return slices.Compact(slices.Sorted(slices.Values(keys)))
 }
 
-func (s *session) runInLine(ctx context.Context, name string, calls []call) any {
+func (s *session) runInLine(ctx context.Context, keys []string, calls []call) any {
 	due, _ := ctx.Deadline()
-	server, w := s.Server, &waiter{calls, due, make(chan any, 1)}
-	if s.lines.join(name, w) {
+	server, w := s.Server, &waiter{calls: calls, keys: keys, due: due, reply: make(chan any, 1)}
+	joined, isNew := s.lines.join(w)
+	if isNew {
 		s.working.Go(func() {
-			for some := server.lines.take(name); len(some) > 0; some = server.lines.take(name) {
-				server.runTogether(context.WithoutCancel(ctx), some)
+			held := server.limits.NewAccount()
+			for some := server.lines.take(joined, nil); len(some) > 0; some = server.lines.take(joined, some) {
+				server.runTogether(callers.With(context.WithoutCancel(ctx), held), some)
+				held.Release()
 			}
 		})
 	}
@@ -64,7 +74,7 @@ func (s *session) runInLine(ctx context.Context, name string, calls []call) any 
 		return reply
 	case <-time.After(time.Until(s.lastStart(due))):
 	}
-	if s.lines.leave(name, w) {
+	if s.lines.leave(joined, w) {
 		return errKeysKept
 	}
 	return <-w.reply
@@ -118,31 +128,66 @@ func (s *Server) runTogether(ctx context.Context, waiters []*waiter) {
 	}
 }
 
-func (l *lines) join(name string, w *waiter) (first bool) {
+// join adds a waiter to the line of any of its keys, or to a new one, which the caller must then serve.
+func (l *lines) join(w *waiter) (joined *line, isNew bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	others, running := l.waiting[name]
-	l.waiting[name] = append(others, w)
-	return !running
-}
-
-func (l *lines) take(name string) []*waiter {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := l.waiting[name]
-	count := min(len(all), batchCommands)
-	if l.waiting[name] = all[count:]; count == 0 {
-		delete(l.waiting, name)
+	for _, key := range w.keys {
+		joined = cmp.Or(joined, l.byKey[key])
 	}
-	return all[:count]
+	if isNew = joined == nil; isNew {
+		joined = new(line)
+	}
+	joined.waiting = append(joined.waiting, w)
+	for _, key := range w.keys {
+		if l.byKey[key] == nil {
+			l.byKey[key] = joined
+		}
+		if l.byKey[key] == joined {
+			w.holds = append(w.holds, key)
+			l.holders[key]++
+		}
+	}
+	return joined, isNew
 }
 
-func (l *lines) leave(name string, w *waiter) (left bool) {
+// take ends the turn of those that it gave last, and gives as many more as one transaction has keys for.
+func (l *lines) take(from *line, served []*waiter) (next []*waiter) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.Index(l.waiting[name], w)
+	for _, w := range served {
+		l.release(w)
+	}
+	keys := map[string]bool{}
+	for _, w := range from.waiting[:min(len(from.waiting), batchCommands)] {
+		for _, key := range w.keys {
+			keys[key] = true
+		}
+		if len(keys) > ringcohort.MaxTxnKeys && next != nil {
+			break
+		}
+		next = append(next, w)
+	}
+	from.waiting = slices.Delete(from.waiting, 0, len(next))
+	return next
+}
+
+func (l *lines) leave(from *line, w *waiter) (left bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(from.waiting, w)
 	if i >= 0 {
-		l.waiting[name] = slices.Delete(l.waiting[name], i, i+1)
+		from.waiting = slices.Delete(from.waiting, i, i+1)
+		l.release(w)
 	}
 	return i >= 0
+}
+
+func (l *lines) release(w *waiter) {
+	for _, key := range w.holds {
+		if l.holders[key]--; l.holders[key] == 0 {
+			delete(l.holders, key)
+			delete(l.byKey, key)
+		}
+	}
 }

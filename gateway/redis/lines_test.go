@@ -26,7 +26,7 @@ func slowAdds(t *testing.T, ring *distant) (applied int) {
 	replies := make([]any, 120)
 	var calls sync.WaitGroup
 	for i := range replies {
-		calls.Go(func() { replies[i] = s.runInLine(ctx, "n", []call{slow}) })
+		calls.Go(func() { replies[i] = s.runInLine(ctx, []string{"n"}, []call{slow}) })
 	}
 	calls.Wait()
 	for _, reply := range replies {

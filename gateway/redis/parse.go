@@ -3,6 +3,7 @@ package redis
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"strconv"
 	"strings"
@@ -13,6 +14,12 @@ import (
 
 // wordBytes is what an argument costs to keep, beyond its contents.
 const wordBytes = 24
+
+// linePiece is how much of a line is charged for at a time.
+const linePiece = 4 << 10
+
+// errNoMemory ends a connection, since its command has been read only in part.
+var errNoMemory = errors.New("UNAVAILABLE the gateway's memory is taken by callers' data, so this connection is closed")
 
 type protocolError string
 
@@ -27,11 +34,16 @@ const (
 type parser struct {
 	from *bufio.Reader
 	room int
+	// charge is asked for each word's memory before that is taken.
+	charge func(bytes int) error
 }
 
 // readCommand gives no words for an empty command, which Redis ignores.
 func readCommand(from *bufio.Reader, room int) ([][]byte, error) {
-	p := parser{from, room}
+	return (&parser{from, room, func(int) error { return nil }}).command()
+}
+
+func (p *parser) command() ([][]byte, error) {
 	line, err := p.line()
 	if err != nil {
 		return nil, err
@@ -63,7 +75,11 @@ func (p *parser) line() (line []byte, err error) {
 		if c == '\n' {
 			return bytes.TrimSuffix(line, []byte("\r")), nil
 		}
-		line = append(line, c)
+		if line = append(line, c); len(line)%linePiece == 0 {
+			if err := p.charge(linePiece); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return nil, errOverlong
 }
@@ -82,6 +98,9 @@ func (p *parser) bulk() ([]byte, error) {
 		return nil, errOverlong
 	}
 	p.room -= int(size) + wordBytes
+	if err := p.charge(int(size) + wordBytes); err != nil {
+		return nil, err
+	}
 	word := make([]byte, size+2)
 	if _, err := io.ReadFull(p.from, word); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	core "github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -146,6 +147,7 @@ func replyOfKeys(keys []string) []any {
 
 // walkAll gives each step a timeout of its own.
 func (s *Server) walkAll(ctx context.Context, pattern string, visit func(keys []string) error) (err error) {
+	ctx = callers.With(ctx, nil) // it keeps no page
 	for w := newWalk(pattern, ""); len(w.stretches) > 0 && err == nil; w.found = nil {
 		if w, err = s.advance(ctx, w); err == nil {
 			err = visit(w.found)
@@ -164,7 +166,7 @@ func keysMatching(ctx context.Context, s *session, args []string) any {
 		if all, bytes = append(all, some...), bytes+sizeOf(some); bytes > maxReplyBytes {
 			return errLongReply
 		}
-		return nil
+		return callers.Charge(ctx, sizeOf(some))
 	}); err != nil {
 		return err
 	}
@@ -178,7 +180,7 @@ func flush(ctx context.Context, s *session, args []string) any {
 	case !s.AllowFlush:
 		return failure("DENIED this would delete all of the app's keys, those of its other interfaces too: start the gateway with --allow-flush")
 	}
-	if err := s.walkAll(ctx, "*", func(keys []string) error { return s.deleteAll(ctx, keys) }); err != nil {
+	if err := s.walkAll(ctx, "*", func(keys []string) error { return s.deleteAll(callers.With(ctx, nil), keys) }); err != nil {
 		return fmt.Errorf("%w (some keys may have been deleted: run it again)", err)
 	}
 	return ok

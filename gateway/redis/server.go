@@ -38,6 +38,7 @@ type Server struct {
 	AllowFlush bool
 
 	client  Client
+	limits  *callers.Limits
 	scripts *scripts
 	walks   *lru.Cache[uint64, walk]
 	lines   lines
@@ -50,10 +51,10 @@ type Server struct {
 
 // New returns a server whose password is token. Each command is answered within timeout of its arrival.
 func New(client Client, token string, timeout time.Duration) *Server {
-	s := &Server{client: client, token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts()}
+	s := &Server{client: client, limits: callers.OfProcess(), token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts()}
 	s.walks, _ = lru.New[uint64, walk](keptCursors) // fails only for a size below 1
 	s.unheard.writes, _ = simplelru.NewLRU[digest, []*sending](maxUnheard, nil)
-	s.lines.waiting = map[string][]*waiter{}
+	s.lines.byKey, s.lines.holders = map[string]*line{}, map[string]int{}
 	return s
 }
 
@@ -62,7 +63,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.working.Wait()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	listener = callers.OfProcess().Listen(listener, func(io.Reader) []byte {
+	listener = s.limits.Listen(listener, func(io.Reader) []byte {
 		return redcon.AppendError(nil, "ERR max number of clients reached")
 	})
 	ctx, cancel := context.WithCancel(ctx)

@@ -111,7 +111,8 @@ func (t *trail) ended(end error) {
 	defer t.mu.Unlock()
 	socket := socketOf(t.conn)
 	waited := socket.sinceData-socket.sinceAck >= glance
-	if t.gaveUp = (waited || time.Since(t.began) >= glance) && (t.unanswered > 0 || t.unsent != nil || t.missedReply(end, socket)); t.gaveUp {
+	hungUp := (waited || time.Since(t.began) >= glance) && (t.unanswered > 0 || t.unsent != nil || t.missedReply(end, socket))
+	if t.gaveUp = hungUp || end == errNoMemory; t.gaveUp {
 		t.stale = t.late && waited && len(t.writes) == 0
 		t.unheard.add(t.writes...)
 	}

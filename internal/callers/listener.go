@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 // Limits is the callers' part of a machine.
 type Limits struct {
 	connections, refusing *semaphore.Weighted
+	// heldBytes bounds held, which is the sum of all accounts. Copies, encodings and garbage come to about three times as much.
+	heldBytes int64
+	held      atomic.Int64
 }
 
 // OfProcess gives the limits that all of a process's gateways share.
@@ -37,7 +41,7 @@ var OfProcess = sync.OnceValue(func() *Limits { return On(transport.ThisMachine(
 // On leaves half of a machine's files to the client's links, which take no more.
 func On(m transport.Machine) *Limits {
 	connections := min(max(m.Files/2-ownFiles, m.Files/8), m.MemoryBytes/8/connectionBytes)
-	return &Limits{connections: semaphore.NewWeighted(connections), refusing: semaphore.NewWeighted(mostRefusing)}
+	return &Limits{connections: semaphore.NewWeighted(connections), refusing: semaphore.NewWeighted(mostRefusing), heldBytes: m.MemoryBytes / 8}
 }
 
 // Listen gives the connections that are within the limit. Any other is sent a refusal, and closed.
