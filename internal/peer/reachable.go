@@ -2,11 +2,27 @@ package peer
 
 import (
 	"fmt"
+	"net"
+	"slices"
+	"strconv"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 )
+
+// badPorts are those that the Fetch standard has browsers refuse.
+var badPorts = []int{
+	1, 7, 9, 11, 13, 15, 17, 19, 20, 21, 22, 23, 25, 37, 42, 43, 53, 69, 77, 79, 87, 95, 101, 102, 103, 104, 109, 110, 111, 113, 115, 117, 119, 123, 135, 137, 139, 143,
+	161, 179, 389, 427, 465, 512, 513, 514, 515, 526, 530, 531, 532, 540, 548, 554, 556, 563, 587, 601, 636, 989, 990, 993, 995, 1719, 1720, 1723, 2049, 3659, 4045,
+	4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080,
+}
+
+func isShutToBrowsers(addr string) bool {
+	_, port, _ := net.SplitHostPort(addr)
+	number, _ := strconv.Atoi(port)
+	return slices.Contains(badPorts, number)
+}
 
 // reachable tells a peer's owner how it is reached. given is whether its address is the owner's word, and not the router's.
 func reachable(r overlay.Reachability, mapping *mappingState, given bool) node.Reachable {
@@ -25,6 +41,8 @@ func reachable(r overlay.Reachability, mapping *mappingState, given bool) node.R
 		status.Advice = fmt.Sprintf("The router has opened %s, but other peers see this machine at %s, so a second router is in the way. Bridge it, or ask your provider for a public address", r.Claimed, r.Last.Seen)
 	case outcome == host.Untestable:
 		status.Advice = fmt.Sprintf("Other peers cannot test %s, since this machine's connections come from %s. Check it yourself, from another network", r.Claimed, r.Last.Seen)
+	case isShutToBrowsers(r.Claimed):
+		status.Advice = fmt.Sprintf("Browsers refuse the port of %s, so web pages cannot reach this peer. Give it another", r.Claimed)
 	default:
 		return status
 	}
