@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,19 +10,39 @@ import (
 )
 
 // VolatileDir gives a directory of this user's that no snapshot of a disk includes, or "".
-func VolatileDir() string {
-	base := cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm")
-	var system unix.Statfs_t
-	if unix.Statfs(base, &system) != nil || system.Type != unix.TMPFS_MAGIC {
-		return ""
+func VolatileDir() string { return ownDirIn(volatilePlaces(os.Geteuid())...) }
+
+// volatilePlaces puts /dev/shm last for a user who logs in, since systemd deletes her files there when she logs out.
+func volatilePlaces(user int) []string {
+	const firstLoginUser = 1000
+	switch given := os.Getenv("RUNTIME_DIRECTORY"); {
+	case given != "":
+		return []string{given}
+	case user < firstLoginUser:
+		return []string{"/dev/shm"}
 	}
-	dir := filepath.Join(base, fmt.Sprintf("ringcohort-%d", os.Geteuid()))
-	_ = os.Mkdir(dir, 0o700)
-	var found unix.Stat_t
-	if unix.Lstat(dir, &found) != nil || found.Mode != unix.S_IFDIR|0o700 || int(found.Uid) != os.Geteuid() {
-		return ""
+	return []string{"/run/lock", "/tmp", "/dev/shm"}
+}
+
+// ownDirIn keeps to a directory that exists, since that has the witnesses. Otherwise it makes the first that it can.
+func ownDirIn(places ...string) string {
+	for _, create := range []bool{false, true} {
+		for _, place := range places {
+			var system unix.Statfs_t
+			if unix.Statfs(place, &system) != nil || system.Type != unix.TMPFS_MAGIC {
+				continue
+			}
+			dir := filepath.Join(place, fmt.Sprintf("ringcohort-%d", os.Geteuid()))
+			if create {
+				_ = os.Mkdir(dir, 0o700)
+			}
+			var found unix.Stat_t
+			if unix.Lstat(dir, &found) == nil && found.Mode == unix.S_IFDIR|0o700 && int(found.Uid) == os.Geteuid() {
+				return dir
+			}
+		}
 	}
-	return dir
+	return ""
 }
 
 func sinceBoot() time.Duration {
