@@ -138,7 +138,7 @@ func (c *canvass) delivered(a *ask, d *courier.Delivery) {
 	switch {
 	case c.stopped:
 	case done:
-		c.open = slices.DeleteFunc(c.open, resultOf(d).Arc.Contains)
+		c.open = slices.DeleteFunc(c.open, d.Cohort.Arc.Contains)
 		c.resume(a)
 	case d.Postponed != nil:
 		c.resume(a)
@@ -192,8 +192,17 @@ func (s *survey) hear(d *courier.Delivery) bool {
 		}
 		return false
 	}
-	s.answers = append(s.answers, *d)
+	if !d.Shown {
+		s.answers = append(s.answers, *d)
+	}
 	return true
+}
+
+// settleFor lets the arcs that have just been asked show a block of a later time instead, which gives no answer.
+func (s *survey) settleFor(since wire.Time) {
+	for _, a := range s.asks {
+		a.errand.SettleFor(since)
+	}
 }
 
 func (s *survey) complete() { s.done() }

@@ -264,6 +264,8 @@ func (*trip) OnWelcome(func()) {}
 
 func (*trip) Pair() {}
 
+func (*trip) SettleFor(wire.Time) {}
+
 func (t *trip) Progress() courier.Progress {
 	return courier.Progress{Sent: true, Located: true, Arc: t.post.arcAt(t.at).Context.Arc}
 }

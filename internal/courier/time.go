@@ -33,24 +33,26 @@ func (c *Courier) AskTime(at ring.Position, done func(Delivery)) *Errand {
 	return e
 }
 
-// takeTime ignores an empty block or an ending. Those run nothing, so the arc might never void their time.
 func (r *route) takeTime(m *wire.Located) {
 	defer r.endAsking()
 	r.shown.Asked = r.shown.Asked || m.Holds
-	if m.Time == nil {
-		return
+	if m.Time != nil {
+		r.takeShown(m.Time)
 	}
-	c, commit := r.courier, m.Time.Vote.Commit
-	later := commit != nil && commit.ResultCount > 0 && len(commit.Next) == 0 && commit.Time > r.shown.Time
+}
+
+func (r *route) takeShown(cert *wire.Cert) {
+	c := r.courier
+	later := cert.Vote.RunTime() > r.shown.Time
 	// One that follows no read may be of another history, and must not take the place of what the client knows.
-	wanted := (c.asking[r] || c.client && r.seen.Height == 0) && m.Time.Vote.Committed() > r.seen.Committed.Height
-	if !later && !wanted || r.cohort.CheckCert(c.trust, m.Time) != nil {
+	wanted := (c.asking[r] || c.client && r.seen.Height == 0) && cert.Vote.Committed() > r.seen.Committed.Height
+	if !later && !wanted || r.cohort.CheckCert(c.trust, cert) != nil {
 		return
 	}
 	if wanted {
-		r.sawCommit(&m.Time.Vote)
+		r.sawCommit(&cert.Vote)
 	}
 	if later {
-		r.shown.Time, r.shown.At = commit.Time, c.host.Elapsed()
+		r.shown.Time, r.shown.At = cert.Vote.RunTime(), c.host.Elapsed()
 	}
 }
