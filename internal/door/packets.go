@@ -47,7 +47,7 @@ func (p *packets) ReadFrom(into []byte) (int, net.Addr, error) {
 }
 
 func (p *packets) WriteTo(data []byte, to net.Addr) (int, error) {
-	p.send(data, to.(*net.UDPAddr).AddrPort())
+	p.send(data, addrOf(to))
 	return len(data), nil
 }
 

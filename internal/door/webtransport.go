@@ -32,6 +32,7 @@ var errBusy = errors.New("too many callers are yet to open their streams")
 type quicSide struct {
 	*door
 	packets   *packets
+	credit    *credit
 	transport *quic.Transport
 	server    *webtransport.Server
 	growth    *semaphore.Weighted
@@ -60,16 +61,16 @@ func (d *door) TakePacket(data []byte, from netip.AddrPort) bool {
 		return false
 	}
 	if d.starting.Do(d.startQUIC); d.quic != nil {
+		d.quic.credit.earn(data, from)
 		d.quic.packets.push(data, from)
 	}
 	return true
 }
 
 func (d *door) startQUIC() {
-	q := &quicSide{door: d, packets: newPackets(d.frame.SendPacket), callers: make([]*caller, d.frame.Handshakes)}
-	q.growth = semaphore.NewWeighted(int64(d.frame.GrowthBytes))
-	// Every caller proves its address first, or a forged packet could take a place, and draw three times its bytes.
-	q.transport = &quic.Transport{Conn: q.packets, ConnContext: q.admit, VerifySourceAddress: func(net.Addr) bool { return true }}
+	q := &quicSide{door: d, credit: newCredit(d.frame.SendPacket, d.frame.Handshakes, d.frame.Grace), callers: make([]*caller, d.frame.Handshakes)}
+	q.packets, q.growth = newPackets(q.credit.spend), semaphore.NewWeighted(int64(d.frame.GrowthBytes))
+	q.transport = &quic.Transport{Conn: q.packets, ConnContext: q.admit, VerifySourceAddress: q.mustProve}
 	q.server = &webtransport.Server{
 		H3:          &http3.Server{Handler: q, MaxHeaderBytes: maxRequestBytes},
 		CheckOrigin: func(*http.Request) bool { return true },
@@ -80,7 +81,7 @@ func (d *door) startQUIC() {
 		EnableDatagrams: true, EnableStreamResetPartialDelivery: true, RequireStreamCreditRelease: true,
 		InitialStreamReceiveWindow: maxWindowBytes, InitialConnectionReceiveWindow: d.frame.WindowBytes,
 		MaxConnectionReceiveWindow: maxWindowBytes, AllowConnectionWindowIncrease: q.grow,
-		MaxIncomingStreams: 2, MaxIncomingUniStreams: 8, InitialPacketSize: 1232, DisablePathMTUDiscovery: true,
+		MaxIncomingStreams: 2, MaxIncomingUniStreams: 8, InitialPacketSize: packetBytes, DisablePathMTUDiscovery: true,
 	})
 	if err != nil {
 		return // pages take WebSocket
@@ -90,6 +91,7 @@ func (d *door) startQUIC() {
 		for conn, err := listener.Accept(d.ctx); err == nil; conn, err = listener.Accept(d.ctx) {
 			c := conn.Context().Value(callerKey{}).(*caller)
 			c.conn = conn
+			q.credit.proveBy(conn.HandshakeComplete(), addrOf(conn.RemoteAddr()))
 			c.keep = context.AfterFunc(c.ctx, c.close)
 			go func() { _ = q.server.ServeQUICConn(conn) }() // a caller that fails runs out of time
 		}
@@ -115,9 +117,24 @@ func (q *quicSide) waits(c *caller) bool {
 	return c != nil && c.ctx.Err() == nil && time.Since(c.began) < q.frame.Grace
 }
 
+func addrOf(udp net.Addr) netip.AddrPort { return udp.(*net.UDPAddr).AddrPort() }
+
+// mustProve asks for a Retry once half of the places are taken, so that a forged packet never takes another caller's.
+func (q *quicSide) mustProve(from net.Addr) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	taken := 0
+	for _, c := range q.callers {
+		if q.waits(c) {
+			taken++
+		}
+	}
+	return 2*taken >= len(q.callers) || !q.credit.spare(addrOf(from))
+}
+
 // networkOf gives an IPv4 address, or as much of an IPv6 one as a single customer may have.
 func networkOf(info *quic.ClientInfo) netip.Prefix {
-	addr := info.RemoteAddr.(*net.UDPAddr).AddrPort().Addr().Unmap()
+	addr := addrOf(info.RemoteAddr).Addr().Unmap()
 	from, _ := addr.Prefix(min(addr.BitLen(), 48))
 	return from
 }
@@ -127,7 +144,7 @@ func (q *quicSide) admit(ctx context.Context, info *quic.ClientInfo) (context.Co
 	defer q.mu.Unlock()
 	from := networkOf(info)
 	place := q.placeFor(from)
-	if place == nil {
+	if place == nil || !q.credit.connect(ctx, addrOf(info.RemoteAddr), info.AddrVerified) {
 		return nil, errBusy
 	}
 	if *place != nil {

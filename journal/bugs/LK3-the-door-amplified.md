@@ -4,10 +4,6 @@
 
 **Cause.** The door asked for proof of an address only while it was crowded. Until then QUIC's own bound of three times applied.
 
-**Fix.** Every caller gets a Retry first.
+**Fix.** An unproved address is sent fewer bytes than it has sent. At first every caller got a Retry instead, which [cost a round trip](../doors-without-a-retry.md).
 
 **Test.** `TestADoorSendsAnUnprovedAddressLessThanItGot`.
-
-**Cost.** One more round trip for each door that a page opens by WebTransport. That follows from the protocol, and was not measured.
-
-**Not taken.** A credit of bytes for each address would save the round trip, but needs a table that forged packets can fill.
