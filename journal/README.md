@@ -131,6 +131,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Dial-back and port mapping](reachability.md)
 - [One sealed relay](relay.md)
 - [Doors for web pages](doors.md)
+- [Doors without a Retry](doors-without-a-retry.md)
 - [Monthly traffic, and joining](monthly-traffic.md)
 
 ## Speed

@@ -98,7 +98,7 @@ func main() {
 	http.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "<!doctype html>"+page, must(json.Marshal(door.Hashes(time.Now()))), must(json.Marshal(ports)), door.Path, roundTrip.Milliseconds())
 	})
-	go http.Serve(site, nil)
+	go func() { log.Fatal(http.Serve(site, nil)) }()
 	home := must(os.MkdirTemp("", "firstbytes"))
 	defer os.RemoveAll(home)
 	args := []string{"--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync",

@@ -90,7 +90,7 @@ func TestALiarInADeadArcCannotGetThePayerLocked(t *testing.T) {
 	b.Run(11 * time.Second)
 	lies := 0
 	liar.Intercept(func(to host.Addr, m wire.Message) wire.Message {
-		if to.ID != b.app.Host.ID() {
+		if to.ID != b.app.ID() {
 			return m
 		}
 		lies++
