@@ -248,7 +248,8 @@ func (lc *locator) lookUp(p ring.Position) {
 
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
-	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
+	// Any public peer may be an app's seed, and in a wide arc many hold nothing.
+	if lc.overlay.Public() && !lc.Metered || lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
 		lc.filler.resume()
 	}
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
