@@ -31,9 +31,7 @@ const (
 //
 // By default Open uses the app file's name with ".seen" added, and Connect a file in the user's cache directory. An empty path keeps nothing.
 //
-// While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
-// the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
-// So is one with ".check-" added, which keeps how far the check of an app file with no checksum has got.
+// A file with ".check-" added to the name is trusted. It keeps how far the check of an app file with no checksum has got.
 // So is a folder with ".unsettled" added, where each write is noted before it is sent, so that the next client can withdraw it.
 // So is one with ".heights" added, which says how far each arc has been seen to get. An arc that has gone back is unavailable until that is deleted.
 //
@@ -99,7 +97,7 @@ func (c *Client) save() error {
 	}
 	old, err := m.recall()
 	if err == nil {
-		err = errors.Join(c.saveSightings(), c.saveCheck())
+		err = c.saveCheck()
 	}
 	if err != nil {
 		return unremembered(err)

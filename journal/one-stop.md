@@ -39,6 +39,7 @@ The model needed no change, since an earlier release's own closing is one of its
 |---|---|
 | Refusing clients of 0.1 to 0.3 in words; the sentence that was offered to their peers | went. Versions 0.4 and 0.5 say by themselves that they are too old, and this release names any old caller |
 | `rules6`, `cannotRun`, unnumbered answers about checkpoints, the wait for an arc's rules before an invented id, the second file of the month, a recovery's allowance for silent standbys | went |
+| The `.clocks` file, by which a command with a slow clock was not refused twice under rules 6 | went, with 190 lines. The rule in `commit/clock.go` that a jump in time ages a call could go too: the product's writes all have a new, dated or invented id now. It stays until the driver's tests, which use none of those, are ported |
 | `checkNotes` | stayed. Only its comment is about rules 6: it is what refuses another payment's note |
 | Raising the rules by an ordinary handoff | stayed. A later release could bring it back, since only upgraded voters run it. But a release that only mends bugs will want it, it is a few dozen lines, and `TestUpgrade` keeps it working. Its price is [FO3](bugs/FO3-dead-standbys-hold-the-rules-back.md) |
 

@@ -17,3 +17,5 @@ No test runs the command itself with a slow clock.
 **Cost.** None under rules 7, whose arcs keep such ids for good. Under rules 6 the first such command for each arc is still refused, with status 75, and its retry is served. That cannot be spared: a machine that has just slept with both clocks stopped is one with a slow clock.
 Where there is no `/proc/uptime`, so is the first after 18 idle minutes. With `--remember off`, or a read-only place, all are.
 Whoever can write the second file can bring R67 back for that machine.
+
+**Since [the stop for rules 8](../one-stop.md),** every arc keeps invented ids, so no such command is refused. The second file went, with its own tests.

@@ -12,3 +12,5 @@ That client made a resend, and stopped both of its clocks for three hours. The w
 **Test.** `TestTimesFromAnotherMachineAreNotUsed`, which fails without the comparison.
 
 **Cost.** A slow clock is refused once more for each arc after a restart. Two machines with slow clocks that share the file replace each other's times.
+
+**Since [the stop for rules 8](../one-stop.md),** every arc keeps invented ids, so no such command is refused. The second file went, with its own tests.

@@ -12,29 +12,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// commands runs each write in a client of its own, on one machine.
-type commands struct {
-	ring  *simring.Ring
-	app   *simring.App
-	saved client.Sightings
-	// noUptime is for a system that does not tell it.
-	noUptime bool
-}
-
-func (c *commands) uptime() time.Duration {
-	if c.noUptime {
-		return 0
-	}
-	return c.ring.Elapsed()
-}
-
-func (c *commands) add(id string) error {
+// command adds 1 in a client of its own, as each run of a command does.
+func command(app *simring.App, id string) error {
 	var exit func()
-	c.app.Client, exit = c.app.Cold()
+	app.Client, exit = app.Cold()
 	defer exit()
-	c.app.Client.Recall(c.saved, c.uptime())
-	_, err := c.app.Go(client.Txn{RequestID: id, Ops: []client.Op{addOp("n", 1)}}).Wait()
-	c.saved = c.app.Client.Sighted(c.saved, c.uptime())
+	_, err := app.Go(client.Txn{RequestID: id, Ops: []client.Op{addOp("n", 1)}}).Wait()
 	return err
 }
 
@@ -43,19 +26,17 @@ func TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow(t *testing.T) {
 	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(8), Arcs: 1})
 	require.NoError(t, err)
 	r.Run(5 * time.Second)
-	c := &commands{ring: r, app: r.Connect(r.Genesis.App("shop"), sim.HostConfig{ClockOffset: -3 * time.Hour})}
-	require.NoError(t, c.add("a"))
-	require.NoError(t, c.add("a"))
+	app := r.Connect(r.Genesis.App("shop"), sim.HostConfig{ClockOffset: -3 * time.Hour})
+	require.NoError(t, command(app, "a"))
+	require.NoError(t, command(app, "a"))
 	r.Run(25 * time.Minute)
-	require.NoError(t, c.add("b"))
+	require.NoError(t, command(app, "b"))
 
-	c.noUptime = true
 	r.Run(25 * time.Minute)
-	require.NoError(t, c.add("c"))
+	require.NoError(t, command(app, "c"))
 
-	c.app.StepClock(3 * time.Hour)
-	require.NoError(t, c.add("d"))
-	require.Empty(t, c.saved.Arcs, "nothing is kept for a true clock")
+	app.StepClock(3 * time.Hour)
+	require.NoError(t, command(app, "d"))
 	reply, err := r.NewApp("shop").Do(getOp("n"))
 	require.NoError(t, err)
 	require.EqualValues(t, 4, reply.Results[0].Number)
@@ -75,9 +56,8 @@ func TestCommandsThatNameTheirIDsAreServedByAnArcWhoseTimeIsFarAhead(t *testing.
 	}
 	step(r, -year)
 	r.Run(time.Minute)
-	c := &commands{ring: r, app: app, noUptime: true}
-	require.NoError(t, c.add("a"))
-	require.NoError(t, c.add("a"))
+	require.NoError(t, command(app, "a"))
+	require.NoError(t, command(app, "a"))
 	r.Run(25 * time.Minute)
-	require.NoError(t, c.add("b"))
+	require.NoError(t, command(app, "b"))
 }
