@@ -48,6 +48,8 @@ type manifest struct {
 	Members bool `json:"members,omitempty"`
 	// Passing is set from version 0.5 on.
 	Passing *passing `json:"passing,omitempty"`
+	// Payers is set in a fixture that TestSaveKilled made.
+	Payers map[string]payer `json:"payers,omitempty"`
 	// Uneven is set in a fixture that TestSaveUneven made.
 	Uneven *uneven `json:"uneven,omitempty"`
 }

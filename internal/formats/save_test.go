@@ -32,7 +32,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var keep = flag.String("keep", "", "a new file in which to keep the fixture that TestSave or TestSaveUneven makes")
+var keep = flag.String("keep", "", "a new file in which to keep the fixture that TestSave, TestSaveUneven or TestSaveKilled makes")
 
 // TestSave makes a fixture in today's formats, and checks it like the kept ones.
 func TestSave(t *testing.T) {
@@ -113,6 +113,8 @@ func (w *world) fill(stage, deleted string) {
 	w.do("", client.Op{Kind: client.OpDelete, Key: "{group}" + deleted})
 }
 
+const openingBalance int64 = 1000
+
 // accounts opens one in each half of the ring.
 func (w *world) accounts(name string) transfer {
 	var keys [2]string
@@ -121,7 +123,7 @@ func (w *world) accounts(name string) transfer {
 		w.loop.Call(func() { keys[w.client.Position(key)>>63] = key })
 	}
 	for _, key := range keys {
-		w.do("", client.Op{Kind: client.OpAdd, Key: key, Amount: 1000})
+		w.do("", client.Op{Kind: client.OpAdd, Key: key, Amount: openingBalance})
 	}
 	return transfer{RequestID: name, From: keys[0], To: keys[1], Amount: 7}
 }
