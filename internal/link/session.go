@@ -73,8 +73,10 @@ type session struct {
 	pacer *pacer
 	// strainedUntil is how long a backlog waits for it, after the path has overflowed.
 	strainedUntil time.Duration
-	congestion    congestion
-	pingOwed      bool
+	// queuesUntil is how long all but a client's urgent messages do, after they have met a deep queue.
+	queuesUntil time.Duration
+	congestion  congestion
+	pingOwed    bool
 }
 
 // nameOf keeps a pair's relayed sessions apart from its direct ones.

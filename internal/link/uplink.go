@@ -89,6 +89,10 @@ func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
 	u := &e.uplink
 	common, own := queue, queue // with one peer, there is no telling which
 	s.congestion.time(queue)
+	// A client that talks to one peer has no second opinion, and a deep buffer loses nothing.
+	if !e.isPeer && (queue > deepQueue || f.paced && now < s.queuesUntil && queue > baseTarget) {
+		s.queuesUntil = now + strainTime
+	}
 	other := u.secondOpinion(s, now)
 	if other != nil {
 		common = min(queue, other.queue)
