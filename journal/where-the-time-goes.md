@@ -22,6 +22,8 @@ Several outages of that run could not be traced at all: a result file dropped ev
 - **Timing every step.** The queue's p99 was 138 ms in a calm ring, because resolutions wait for a block on purpose. Only votes are timed.
 - **The pacer's backlog as the sign of a full uplink.** On lines of 1 Mbit/s it read 0 to 63 ms while rounds took 3 s: the queue was in the modem. A peer's mean share of its line missed it too,
   at 42% for the median voter, since the role kept moving to a peer that had rested. What it sent *while it coordinated* read 98 to 100%.
+- **That share alone, in the product.** It passed its test, and failed once blocks went by the beat: a peer knows its line only by guesses, which were 58 to 257 kB/s from its own trial, and up to 1,000 from its pacer, where the line carried 125.
+  The delay that its packets met needs no guess. Sampled at each commit it read 2 to 52 ms, since a commit comes when the queue has drained. Sampled as messages arrive it reads 28 to 190 ms, and 1 ms on a line with room.
 - **Refusals as a sign of load, and "a key may be locked" as a sign of another arc.** The full uplink gave both. They are named only when nothing else is.
 - **A coordinator as a peer that committed a block in that role.** The slowest host had lost the role before any of its blocks was committed, and so had no cause.
 - **The mean lateness of timers** was not built: a paused process has few timers due, and rings many on time between pauses. The time in which any was overdue counts each pause once.

@@ -16,4 +16,6 @@ type Line interface {
 	BacklogFor(grant *wire.Grant) time.Duration
 	// Pace is about how many bytes a second leave meanwhile.
 	Pace() float64
+	// Queueing is how long its last packets waited in queues beyond it, such as its modem's.
+	Queueing() time.Duration
 }

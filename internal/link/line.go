@@ -63,6 +63,9 @@ func (e *Endpoint) backlogUpTo(bytesEach int) time.Duration {
 // Pace is the bytes a second at which a backlog leaves. A burst can make the pacer's rate far too high for a while.
 func (e *Endpoint) Pace() float64 { return min(e.uplink.rate, e.uplink.capacity) }
 
+// Queueing is the delay that the last packets met once they had left, as in a modem's queue.
+func (e *Endpoint) Queueing() time.Duration { return e.uplink.last.queue }
+
 func bytesOf(pieces []piece) (bytes int) {
 	for _, p := range pieces {
 		if !p.finished() {

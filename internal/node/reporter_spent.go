@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -14,14 +12,6 @@ import (
 
 // Spent is where the peer's time has gone since it started.
 func (n *Node) Spent() spent.Figures { return n.book.Totals() }
-
-func (rp *reporter) countBlock(r *replica.Replica, b *blocklog.Block) {
-	if figures := rp.book.Of(r.Cohort().Arc.Arc); r.Leading() {
-		figures.Led(len(b.Results), rp.env.Machine.Uplink.Backlog())
-	} else {
-		figures.Committed(len(b.Results))
-	}
-}
 
 // noteHandoff is for the old cohort's voters, since every holder would say the same.
 func (rp *reporter) noteHandoff(old *lineage.Cohort, next []*lineage.Cohort) {

@@ -2,6 +2,7 @@ package pacemaker
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/spent"
 )
@@ -50,4 +51,12 @@ func (u *Uplink) Rate() float64 {
 		return u.rate
 	}
 	return min(cmp.Or(u.rate, u.Line.Pace()), u.Line.Pace())
+}
+
+// Wait is how long a message would wait for the uplink: for the pacer, and then in the modem.
+func (u *Uplink) Wait() time.Duration {
+	if u.Line == nil {
+		return 0
+	}
+	return u.Line.Backlog() + u.Line.Queueing()
 }

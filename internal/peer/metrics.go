@@ -91,7 +91,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			out <- histogram("arc_wait_seconds", "Waits of writes at this coordinator, until their receipts.", arc.Wait, labels)
 			out <- histogram("arc_queue_seconds", "The part of those before their blocks.", arc.Queue, labels)
 			out <- histogram("arc_rounds_seconds", "The rest of them.", arc.Rounds, labels)
-			out <- histogram("arc_backlog_seconds", "Waits of this coordinator's blocks for its uplink.", arc.Uplink, labels)
+			out <- histogram("arc_backlog_seconds", "Samples of this coordinator's wait for its uplink.", arc.Uplink, labels)
 		}
 	}
 	send(gauge, "troubled_arcs", "Arcs where the peer cannot vote just now.", float64(len(troubles(&status))), nil)

@@ -9,8 +9,11 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// stallGrace is how late a timer may be on a machine that is well.
-const stallGrace = 10 * time.Millisecond
+const (
+	// stallGrace is how late a timer may be on a machine that is well.
+	stallGrace = 10 * time.Millisecond
+	probeGap   = 50 * time.Millisecond
+)
 
 // Tag is the start of an attempt's hash, by which a client and a coordinator can speak of the same one.
 type Tag uint32
@@ -82,6 +85,19 @@ func (b *Book) Rang(due time.Duration) {
 	}
 }
 
+// Heard follows each message. Now and then it notes, for the arcs that the peer coordinates, how long a reply would wait for the uplink.
+func (b *Book) Heard(uplink interface{ Wait() time.Duration }) {
+	for _, a := range b.arcs {
+		if !a.leads {
+			continue
+		}
+		if now := b.elapsed(); now-a.probed >= probeGap {
+			a.figures.Uplink.Add(uplink.Wait())
+			a.probed = now
+		}
+	}
+}
+
 func (b *Book) sentBytes() uint64 {
 	if b.SentBytes == nil {
 		return 0
@@ -95,6 +111,7 @@ func (b *Book) Totals() (totals Figures) {
 	totals.Merge(&b.peer)
 	totals.Arcs = make([]ArcFigures, len(b.arcs))
 	for i, a := range b.arcs {
+		a.Leads(a.leads)
 		totals.Arcs[i].Arc = a.figures.Arc
 		totals.Arcs[i].Merge(&a.figures)
 	}
@@ -111,9 +128,12 @@ func (b *Book) Recent() Figures { return new(b.Totals()).Since(&b.older) }
 type Arc struct {
 	book    *Book
 	figures ArcFigures
-	// ledAt is when its last block was committed, if this peer coordinated then, and sent what the peer had sent by then.
-	ledAt time.Duration
+	// Led has been counted up to ledTo, when the peer had sent so many bytes.
+	leads bool
+	ledTo time.Duration
 	sent  uint64
+	// probed is when the uplink was last looked at.
+	probed time.Duration
 }
 
 // Of gives the same Arc in every epoch, and nil for a nil Book.
@@ -133,19 +153,19 @@ func (a *Arc) Committed(writes int) {
 	if a != nil {
 		a.figures.Blocks++
 		a.figures.Writes += uint64(writes)
-		a.ledAt = 0
 	}
 }
 
-// Led is Committed for a coordinator, whose next message would wait so long for its uplink.
-func (a *Arc) Led(writes int, backlog time.Duration) {
-	now, sent := a.book.elapsed(), a.book.sentBytes()
-	if a.ledAt > 0 {
-		a.figures.Led, a.figures.LedBytes = a.figures.Led+now-a.ledAt, a.figures.LedBytes+sent-a.sent
+// Leads says whether the peer coordinates from now on.
+func (a *Arc) Leads(leads bool) {
+	if a == nil {
+		return
 	}
-	a.Committed(writes)
-	a.figures.Uplink.Add(backlog)
-	a.ledAt, a.sent = now, sent
+	now, sent := a.book.elapsed(), a.book.sentBytes()
+	if a.leads {
+		a.figures.Led, a.figures.LedBytes = a.figures.Led+now-a.ledTo, a.figures.LedBytes+sent-a.sent
+	}
+	a.leads, a.ledTo, a.sent = leads, now, sent
 }
 
 // Read counts queries that a coordinator has taken.

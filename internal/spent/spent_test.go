@@ -78,6 +78,20 @@ func TestRecentFiguresForgetAfterTwoTurns(t *testing.T) {
 	assert.Empty(t, b.Recent().Arcs)
 }
 
+func TestACoordinatorsUplinkIsJudgedByItsTimeInThatRole(t *testing.T) {
+	var now time.Duration
+	var sent uint64
+	b := NewBook(func() time.Duration { return now })
+	b.SentBytes = func() uint64 { return sent }
+	now, sent = 50*time.Second, 100
+	b.Of(ring.Arc{}).Leads(true)
+	now, sent = 60*time.Second, 9100
+	assert.Equal(t, 0.9, new(b.Recent()).LoadOf(ring.Arc{}, 1000).Sending)
+	b.Of(ring.Arc{}).Leads(false)
+	now = 100 * time.Second
+	assert.Equal(t, 0.9, new(b.Recent()).LoadOf(ring.Arc{}, 1000).Sending)
+}
+
 func TestACallsPartsAddUp(t *testing.T) {
 	w := Start(1000 * ms)
 	assert.Equal(t, Call{Finding: 70 * ms}, w.Stop(1070*ms))
@@ -93,7 +107,11 @@ func TestACallsPartsAddUp(t *testing.T) {
 	assert.Equal(t, 1505*ms, call.Total())
 }
 
-// BenchmarkABlock is all that a coordinator counts for a block of four writes, with two syncs and ten timers.
+type idleUplink struct{}
+
+func (idleUplink) Wait() time.Duration { return 0 }
+
+// BenchmarkABlock is all that a coordinator counts for a block of four writes, with two syncs, ten timers and fifty messages.
 func BenchmarkABlock(b *testing.B) {
 	began := time.Now()
 	book := NewBook(func() time.Duration { return time.Since(began) })
@@ -108,7 +126,11 @@ func BenchmarkABlock(b *testing.B) {
 		for range 4 {
 			arc.Answered(wire.Ticket{Step: wire.StepVote}, 30*ms, book.elapsed())
 		}
-		arc.Led(4, ms)
+		arc.Committed(4)
+		arc.Leads(true)
+		for range 50 {
+			book.Heard(idleUplink{})
+		}
 	}
 }
 

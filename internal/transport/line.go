@@ -32,3 +32,11 @@ func (l *Loop) Pace() float64 {
 	}
 	return l.socket.endpoint.Pace()
 }
+
+// Queueing implements host.Line.
+func (l *Loop) Queueing() time.Duration {
+	if l.socket == nil {
+		return 0
+	}
+	return l.socket.endpoint.Queueing()
+}

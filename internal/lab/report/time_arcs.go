@@ -87,10 +87,14 @@ func quorum[T cmp.Ordered](voters []*peerSpan, of func(*peerSpan) T) T {
 
 func (s *span) whyArc(a *arcSpan) []spent.Reason {
 	facts := spent.Facts{
-		Rate: a.rate, UsualRate: s.usualRate, RefusedRate: float64(a.Refused) / s.seconds(), Backlog: a.Uplink.Mean(),
+		Rate: a.rate, UsualRate: s.usualRate, Backlog: a.Uplink.Mean(),
 		Sync:    quorum(a.voters, func(p *peerSpan) time.Duration { return p.Syncs.Mean() }),
 		Stalled: quorum(a.voters, func(p *peerSpan) float64 { return p.share(p.Stalled) }),
 		Sending: quorum(a.voters, func(p *peerSpan) float64 { return p.share(p.sending) }),
+	}
+	faults := s.faults(a)
+	if len(faults) == 0 { // an arc that is out turns requests away too
+		facts.RefusedRate = float64(a.Refused) / s.seconds()
 	}
 	var others []spent.Reason
 	for _, p := range a.coordinators {
@@ -108,7 +112,7 @@ func (s *span) whyArc(a *arcSpan) []spent.Reason {
 	if a.handoffs > 0 {
 		others = append(others, spent.Because(spent.Handoff, "%d", a.handoffs))
 	}
-	return slices.Compact(slices.Concat(s.faults(a), facts.Reasons(), others))
+	return slices.Compact(slices.Concat(faults, facts.Reasons(), others))
 }
 
 // stops reports whether an event takes a peer out of its arcs.

@@ -32,3 +32,11 @@ func (p *Process) Pace() float64 {
 	}
 	return p.endpoint.Pace()
 }
+
+// Queueing implements host.Line.
+func (p *Process) Queueing() time.Duration {
+	if p.endpoint == nil {
+		return 0
+	}
+	return p.endpoint.Queueing()
+}
