@@ -19,10 +19,13 @@ Only the last was built. Each unheard write stands in the way of one write with 
 | Seen | Taken for |
 |---|---|
 | A close with replies owed, 20 ms or more after the pipeline began | A timeout. All of that pipeline's writes count, answered or not, since go-redis resends it whole |
-| A close within 20 ms, or a caller that goes on taking replies | The end of a script's input |
+| A close within 20 ms, or a caller that goes on to acknowledge its replies | The end of a script's input |
 | A close that does not acknowledge the last reply | A timeout that crossed it |
 | A reset just after a reply that took over 0.5 s | A timeout with the reply unread. With no bound, a library that ends every connection with a reset would get an error for every other write |
 | Commands that lay unread, and then a close (Linux dates both) | The gateway was paused, and the caller gave up. They are not run. Other connections that lay unread wait 20 ms, so that closes are seen before resends |
+
+The first version passed the runs below, and a tester still found two ways to apply twice: [a write that had not begun](bugs/TE1-a-waiting-write-ran-after-its-resend.md) at the close, and [a resend that was read first](bugs/TE2-a-resend-was-read-before-the-close.md).
+On loopback a reset comes back at once, and each library here has one call under way and pauses before it resends.
 
 ## Runs
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -41,10 +42,11 @@ type conversation struct {
 // too, since a client that is cut off may send it again.
 func (s *Server) converse(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	c := &conversation{session: session{Server: s, host: hostOf(conn), trail: trail{conn: conn, unheard: &s.unheard}}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
+	c := &conversation{session: session{Server: s, host: hostOf(conn), trail: trail{id: rand.Uint64(), conn: conn, unheard: s.unheard}}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
 	if c.greet(ctx) {
 		c.serve(ctx)
 	}
+	c.in, c.out, c.multi, c.watched = nil, nil, nil, nil // its unheard writes keep the rest
 }
 
 // greet reads no further ahead than it must, until the client has given the password.

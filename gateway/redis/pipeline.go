@@ -37,16 +37,10 @@ func (s *session) handleSome(ctx context.Context, waiting [][][]byte, due time.T
 		s.halvings = max(0, s.halvings-1)
 		return []any{s.handle(ctx, waiting[0])}
 	}
-	var writes []*sending
-	for _, c := range calls {
-		if c.writes {
-			writes = append(writes, s.trail.begin(c.digest))
-		}
-	}
-	replies, err := s.runBatch(ctx, calls)
-	for _, w := range writes {
-		w.end(err)
-	}
+	err := s.allOnce(calls, func() (err error) {
+		replies, err = s.runBatch(ctx, calls)
+		return err
+	})
 	switch {
 	case err == nil:
 		s.halvings = max(0, s.halvings-1)
@@ -54,7 +48,7 @@ func (s *session) handleSome(ctx context.Context, waiting [][][]byte, due time.T
 	case errors.Is(err, ringcohort.ErrUnavailable) || errors.Is(err, ringcohort.ErrOutcomeUnknown):
 		return failures(calls, err)
 	}
-	// Nothing was changed, and some command is to blame or contended.
+	// Nothing was changed, and some command is to blame, contended or suspect.
 	for batchCommands>>s.halvings >= len(calls) {
 		s.halvings++
 	}
@@ -71,7 +65,7 @@ func (s *session) batchOf(waiting [][][]byte) (calls []call) {
 	var bytes int64
 	for _, words := range waiting {
 		c, refusal := s.parse(words)
-		if bytes += bytesOf(words); refusal != "" || c.run == nil || bytes > batchBytes || c.writes && s.unheard.has(c.digest, &s.trail) {
+		if bytes += bytesOf(words); refusal != "" || c.run == nil || bytes > batchBytes || c.writes && s.unheard.suspects(c.digest, &s.trail) {
 			break
 		}
 		calls = append(calls, c)

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"net"
 	"slices"
@@ -22,10 +23,15 @@ const (
 	// resendWait is how long after a hang-up its writes are expected again.
 	resendWait = time.Minute
 	maxUnheard = 1 << 18
+	// maxTwins bounds the sockets that one write looks at. Where more callers than that repeat the same words,
+	// a resend that slips by leaves the first to stop their next write instead, and the sum is the same.
+	maxTwins = 8
 )
 
 var errResent = txnjson.Errorf("outcome_unknown", "this may be a library's resend, so it was not run: the same write came on a connection "+
 	"that closed before its reply, and that one may have been applied")
+
+var errSuspect = errors.New("the batch has a write that may have been sent twice")
 
 // digest stands for a write's words and its caller's host.
 type digest uint64
@@ -60,6 +66,7 @@ type sending struct {
 }
 
 func (w *sending) end(reply any) {
+	w.from.unheard.ended(w)
 	_, failed := reply.(error)
 	w.unapplied = failed && !inDoubt(reply)
 	close(w.ended)
@@ -79,6 +86,58 @@ func (w *sending) mayHaveApplied(ctx context.Context) bool {
 type unheard struct {
 	mu     sync.Mutex
 	writes *simplelru.LRU[digest, []*sending]
+	// running has the connections on which each write is under way, oldest first.
+	running map[digest][]*trail
+	// latest has when each was last begun for a caller who was waiting.
+	latest *simplelru.LRU[digest, beginning]
+}
+
+type beginning struct {
+	at time.Time
+	on uint64
+}
+
+func newUnheard() *unheard {
+	u := &unheard{running: map[digest][]*trail{}}
+	u.writes, _ = simplelru.NewLRU[digest, []*sending](maxUnheard, nil) // these fail only for a size below 1
+	u.latest, _ = simplelru.NewLRU[digest, beginning](maxUnheard/4, nil)
+	return u
+}
+
+func (u *unheard) begun(w *sending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if twins := u.running[w.digest]; !slices.Contains(twins, w.from) {
+		u.running[w.digest] = append(twins, w.from)
+	}
+	u.latest.Add(w.digest, beginning{time.Now(), w.from.id})
+}
+
+func (u *unheard) ended(w *sending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.running[w.digest] = slices.DeleteFunc(u.running[w.digest], func(t *trail) bool { return t == w.from }); len(u.running[w.digest]) == 0 {
+		delete(u.running, w.digest)
+	}
+}
+
+// noticeHangUps asks the kernel about the callers who await the same write, since a resend on a pooled connection can be read before the close.
+func (u *unheard) noticeHangUps(d digest) {
+	u.mu.Lock()
+	twins := slices.Clone(u.running[d][:min(len(u.running[d]), maxTwins)])
+	u.mu.Unlock()
+	for _, t := range twins {
+		t.noticeHangUp()
+	}
+}
+
+// overtaken reports whether a write's caller has given up, and its resend may have been begun first.
+func (u *unheard) overtaken(d digest, on *trail) bool {
+	since, gaveUp := on.gaveUpSince()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	last, _ := u.latest.Peek(d)
+	return gaveUp && last.on != on.id && last.at.After(since)
 }
 
 func (u *unheard) add(writes ...*sending) {
@@ -101,8 +160,11 @@ func (u *unheard) expected(d digest) []*sending {
 	return writes[live:]
 }
 
-// has reports whether a connection's write may be the resend of another's.
-func (u *unheard) has(d digest, on *trail) bool {
+// suspects reports whether a connection's write may be the resend of another's, or the other way round.
+func (u *unheard) suspects(d digest, on *trail) bool {
+	if u.overtaken(d, on) {
+		return true
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	writes := u.expected(d)
@@ -123,6 +185,7 @@ func (u *unheard) take(d digest, on *trail) *sending {
 
 // once runs a write, unless it may be a resend. One that is refused stands for the first, in case its own reply goes unheard.
 func (s *session) once(ctx context.Context, d digest, run func() any) (reply any) {
+	s.unheard.noticeHangUps(d)
 	own := s.trail.begin(d)
 	defer func() { own.end(reply) }()
 	for first := s.unheard.take(d, &s.trail); first != nil; first = s.unheard.take(d, &s.trail) {
@@ -130,5 +193,28 @@ func (s *session) once(ctx context.Context, d digest, run func() any) (reply any
 			return errResent
 		}
 	}
+	if s.unheard.overtaken(d, &s.trail) {
+		return errGaveUp
+	}
 	return run()
+}
+
+// allOnce runs a batch, unless any of its writes must go through once. Each of two twins shows itself before it looks for the other.
+func (s *session) allOnce(calls []call, run func() error) (err error) {
+	var writes []*sending
+	for i, c := range calls {
+		if c.writes {
+			if i == 0 || c.digest != calls[i-1].digest {
+				s.unheard.noticeHangUps(c.digest)
+			}
+			writes = append(writes, s.trail.begin(c.digest))
+		}
+	}
+	if err = errSuspect; !slices.ContainsFunc(writes, func(w *sending) bool { return s.unheard.suspects(w.digest, w.from) }) {
+		err = run()
+	}
+	for _, w := range writes {
+		w.end(err)
+	}
+	return err
 }

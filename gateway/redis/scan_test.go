@@ -86,6 +86,7 @@ func TestAScanGivesEachKeyOnceWhileItsReaderDeletes(t *testing.T) {
 
 func TestFlushMustBeAllowed(t *testing.T) {
 	s := &session{Server: New(wholetest.Ring(t), "", 20*time.Second), authorised: true}
+	s.trail.unheard = s.unheard
 	say := func(command string) any { return s.handle(context.Background(), bytes.Fields([]byte(command))) }
 	say("MSET a 1 b 2 {g}c 3")
 	require.Contains(t, say("FLUSHDB"), "--allow-flush")

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/tidwall/redcon"
 
 	"github.com/lanternfield/ringcohort"
@@ -42,7 +41,7 @@ type Server struct {
 	scripts *scripts
 	walks   *lru.Cache[uint64, walk]
 	lines   lines
-	unheard unheard
+	unheard *unheard
 	// working has the goroutines that serve the lines.
 	working sync.WaitGroup
 	token   [sha256.Size]byte
@@ -51,9 +50,8 @@ type Server struct {
 
 // New returns a server whose password is token. Each command is answered within timeout of its arrival.
 func New(client Client, token string, timeout time.Duration) *Server {
-	s := &Server{client: client, limits: callers.OfProcess(), token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts()}
+	s := &Server{client: client, limits: callers.OfProcess(), token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts(), unheard: newUnheard()}
 	s.walks, _ = lru.New[uint64, walk](keptCursors) // fails only for a size below 1
-	s.unheard.writes, _ = simplelru.NewLRU[digest, []*sending](maxUnheard, nil)
 	s.lines.byKey, s.lines.holders = map[string]*line{}, map[string]int{}
 	return s
 }

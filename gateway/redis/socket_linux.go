@@ -16,7 +16,8 @@ func socketOf(conn net.Conn) (s socket) {
 	if raw, err := system.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				s = socket{time.Duration(info.Last_data_recv) * time.Millisecond, time.Duration(info.Last_ack_recv) * time.Millisecond, info.Unacked > 0}
+				s.sinceData, s.sinceAck = time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Last_ack_recv)*time.Millisecond
+				s.unacknowledged, s.closed = info.Unacked > 0, info.State != unix.BPF_TCP_ESTABLISHED
 			}
 		})
 	}

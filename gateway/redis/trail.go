@@ -20,11 +20,12 @@ const (
 	slowReply = 500 * time.Millisecond
 )
 
-var errGaveUp = txnjson.Errorf("unavailable", "nothing was changed: the connection had closed before the gateway read this")
+var errGaveUp = txnjson.Errorf("unavailable", "nothing was changed: the connection had closed before the gateway began this")
 
 // trail has the writes that a connection's library would send again if it gave up now: those of its last pipeline.
 // It passes them to unheard if the caller hangs up without its replies.
 type trail struct {
+	id      uint64
 	conn    net.Conn
 	unheard *unheard
 	// replying keeps a hang-up from being judged while replies are being sent. unsent is why they could not be.
@@ -43,7 +44,8 @@ type trail struct {
 	late  bool
 	// gaveUp is whether the caller has hung up on the pipeline, and stale whether that was before any of it was read.
 	gaveUp, stale bool
-	// servedOn is when it was first sent a reply after that.
+	// hungUp is the earliest that it may have, and servedOn when it was first sent a reply after that.
+	hungUp   time.Time
 	servedOn time.Time
 }
 
@@ -83,8 +85,23 @@ func (t *trail) begin(d digest) *sending {
 		t.unheard.add(w)
 	} else {
 		t.writes = append(t.writes, w)
+		t.unheard.begun(w)
 	}
 	return w
+}
+
+func (t *trail) gaveUpSince() (_ time.Time, gaveUp bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.hungUp, t.gaveUp
+}
+
+// noticeHangUp is ended, for another connection's goroutine. It waits for no caller.
+func (t *trail) noticeHangUp() {
+	if socketOf(t.conn).closed && t.replying.TryLock() {
+		defer t.replying.Unlock()
+		t.judge(nil)
+	}
 }
 
 // answer counts replies before it sends them, since the next command can follow at once.
@@ -107,12 +124,20 @@ func (t *trail) answer(replies int, send func() error) error {
 func (t *trail) ended(end error) {
 	t.replying.Lock()
 	defer t.replying.Unlock()
+	t.judge(end)
+}
+
+func (t *trail) judge(end error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.gaveUp {
+		return
+	}
 	socket := socketOf(t.conn)
 	waited := socket.sinceData-socket.sinceAck >= glance
-	hungUp := (waited || time.Since(t.began) >= glance) && (t.unanswered > 0 || t.unsent != nil || t.missedReply(end, socket))
-	if t.gaveUp = hungUp || end == errNoMemory; t.gaveUp {
+	unheard := (waited || time.Since(t.began) >= glance) && (t.unanswered > 0 || t.unsent != nil || t.missedReply(end, socket))
+	if t.gaveUp = unheard || end == errNoMemory; t.gaveUp {
+		t.hungUp = time.Now().Add(-socket.sinceAck - glance)
 		t.stale = t.late && waited && len(t.writes) == 0
 		t.unheard.add(t.writes...)
 	}
@@ -132,16 +157,25 @@ func (t *trail) missedReply(end error, socket socket) bool {
 	return false
 }
 
-// finish is for a connection whose commands have all been answered. One that had closed would have been reset by now.
+// finish is for a connection whose commands have all been answered. A caller that had closed resets it, and one that listens acknowledges.
 func (t *trail) finish(end error) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.listens.Store(!t.servedOn.IsZero() && time.Since(t.servedOn) >= glance && !gone(t.conn, end))
+	servedOn := t.servedOn
+	t.mu.Unlock()
+	for due := time.Now().Add(lingerWait); !servedOn.IsZero() && time.Now().Before(due); time.Sleep(glance / 4) {
+		acknowledged := !socketOf(t.conn).unacknowledged // a reset clears that too, so it is asked first
+		if gone(t.conn, end) {
+			return
+		} else if acknowledged && time.Since(servedOn) >= glance {
+			t.listens.Store(true)
+			return
+		}
+	}
 }
 
 // socket is what the kernel knows of a connection. It is zero where that cannot be asked.
 type socket struct {
 	// sinceData and sinceAck are the ages of the caller's last data, and of its last packet of any kind.
-	sinceData, sinceAck time.Duration
-	unacknowledged      bool
+	sinceData, sinceAck    time.Duration
+	unacknowledged, closed bool
 }

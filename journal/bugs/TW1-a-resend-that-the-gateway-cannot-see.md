@@ -12,7 +12,7 @@ The protocol has no request id, so [the rule](../redis-resends.md) rests on one 
 | The network between them drops the close, or a proxy takes the reply and drops it | The first caller seems to be waiting, or to have heard |
 | The reply reaches the caller's kernel between its timeout and its close, and the timeout is under 0.5 s | That reset is also how some libraries end every connection |
 | A timeout under 20 ms, a resend over a minute later, or one from another address | These are the rule's bounds |
-| A paused gateway, or a close that crosses a reply between two machines, on another system than Linux | Only Linux is asked when a connection's packets came |
+| On another system than Linux: a paused gateway, a close that crosses a reply between two machines, or a resend that is read before the close | Only Linux is asked about a connection's packets |
 
 Redis has the first two as well.
 
