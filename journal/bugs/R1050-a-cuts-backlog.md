@@ -10,8 +10,8 @@
 | Cause | State |
 |---|---|
 | Returning peers were sent whole lineages: most of all bytes in the first 5 s | fixed, as [R1380](R1380-a-healing-sends-whole-lineages.md) |
-| They fetch the blocks that they missed, and coordinators probe their uplinks, just as the transfers' probes and resolutions come. In the marked test that is twice the proposals' bytes for 4 s. Clients then find the arc crowded, and refuse | open: 2 of that test's 197 writes |
-| About 20 s later the returned peers get their seats back. On seed 4400 one arc then refused writes for 7 s | open, and not traced. A new epoch forgets its helpers, which may be why |
+| They fetch the blocks that they missed, and coordinators probe their uplinks, just as the transfers' probes and resolutions come. That was twice the proposals' bytes for 4 s. Clients then find the arc crowded, and refuse | smaller under rules 8: none fails on the first test's eight seeds, but 8 of 252 do in `cut-backlog` |
+| About 20 s later the returned peers get their seats back. On seed 4400 one arc then refused writes for 7 s | open: 99 of 929 writes. One peer with a slow uplink then coordinates two arcs. A new epoch also forgets its helpers |
 
 | Writes answered in `cut-backlog`, by seconds after the healing | Seed | 5 to 10 | 10 to 20 | 20 to 38 | `serves` |
 |---|---|---|---|---|---|
@@ -26,4 +26,4 @@
 So the fix helps in the first 10 s on both seeds, but seed 4400 did worse in the next ten, and no better in all. Its last failure came 36 s after the healing, and seed 1's after 9.
 My first guess was that blocks had grown with the timeout. Shrinking them does harm.
 
-**Tests.** `TestACutsBacklogFailsNoLaterWrite` is marked. `TestAnArcWorksOffACutsTransfersInTwentySeconds` bounds it, on 5 Mbit/s.
+**Tests.** `TestSlowUplinksFailNoWriteOnceACutHasHealed` is marked. `TestACutsBacklogFailsNoLaterWrite` and `TestAnArcWorksOffACutsTransfersInTwentySeconds` bound it, on 5 Mbit/s.
