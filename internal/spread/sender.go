@@ -14,6 +14,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// usualShrinking is how many times a block's Msgsize exceeds what is sent, in ordinary traffic. Entries with no values
+// shrink over tenfold. If those set the size of the next blocks, values would fill an uplink for many seconds.
+const usualShrinking = 2
+
 // Sender sends one term's proposals.
 type Sender struct {
 	*Tree
@@ -34,8 +38,9 @@ func (s *Sender) LastCert() *wire.Cert { return s.cert }
 // Proofs is the lineages that the voters need for some entries. They are taken to be sent.
 func (s *Sender) Proofs(entries []wire.Entry) []wire.Lineage { return s.Lineages(entries, s.lineages) }
 
-// Propose sends the term's next block, with any round of reads that riders gives. It returns the size of the longest form that it sent.
-func (s *Sender) Propose(whole *wire.Proposal, blockBytes int, riders func() *wire.ReadRound) (size int) {
+// Propose sends the term's next block, with any round of reads that riders gives. It returns the size of the longest
+// form that it sent, and the size of block that an uplink has shown it can carry by carrying that.
+func (s *Sender) Propose(whole *wire.Proposal, blockBytes int, riders func() *wire.ReadRound) (size, shown int) {
 	p := *whole
 	p.Block.Entries = s.cards.NameCards(whole.Block.Entries)
 	p.Lineages, p.Reads = s.Proofs(whole.Block.Entries), riders()
@@ -44,10 +49,11 @@ func (s *Sender) Propose(whole *wire.Proposal, blockBytes int, riders func() *wi
 	}
 	s.cert = whole.Certified
 	if size = p.Block.Msgsize(); size >= parcel.MinBytes && slices.ContainsFunc(p.Block.Entries, parcel.HasLarge) {
-		return size - s.sendAbridged(&p)
+		size -= s.sendAbridged(&p)
+		return size, size
 	}
 	s.Send(&p, blockBytes)
-	return size
+	return size, min(size, usualShrinking*wire.EncodedBytes(&p))
 }
 
 // sendAbridged returns the least that it saved. If a super-majority has the block's parcels, the other
