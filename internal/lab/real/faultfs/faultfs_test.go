@@ -37,6 +37,19 @@ func TestPowerLossKeepsWhatWasSyncedAndLosesSomeOfTheRest(t *testing.T) {
 	}
 }
 
+func TestDeclaredDataNeedsNoRealRoom(t *testing.T) {
+	disk, dir := New(0), t.TempDir()
+	disk.DeclaredBytes = 1 << 50
+	usage, err := disk.GetDiskUsage(dir)
+	require.NoError(t, err)
+	require.Greater(t, usage.AvailBytes, disk.DeclaredBytes)
+
+	disk.SetFull(true)
+	usage, err = disk.GetDiskUsage(dir)
+	require.NoError(t, err)
+	require.Zero(t, usage.AvailBytes)
+}
+
 func TestFullDiskTakesWritesOnlyWhereAFileHasRoom(t *testing.T) {
 	disk, dir := New(0), t.TempDir()
 	old, reused := filepath.Join(dir, "old"), filepath.Join(dir, "reused")
