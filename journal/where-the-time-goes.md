@@ -27,3 +27,41 @@ Several outages of that run could not be traced at all: a result file dropped ev
 - **Refusals as a sign of load, and "a key may be locked" as a sign of another arc.** The full uplink gave both. They are named only when nothing else is.
 - **A coordinator as a peer that committed a block in that role.** The slowest host had lost the role before any of its blocks was committed, and so had no cause.
 - **The mean lateness of timers** was not built: a paused process has few timers due, and rings many on time between pauses. The time in which any was overdue counts each pause once.
+
+## What it costs
+
+32 real peers of the target's classes, 270 requests a second, on four cores of a busy machine. Shares are of all the peers' `perf` samples in 25 s, by the innermost frame of ours, in two runs each.
+They leave out the scheduler's time in waking for the lab's timers, which no stack shows, so the lab's true share is higher. The first row was taken before the uplink was sampled with each message, which took a block's count from 1.4 to 3.4 µs.
+
+| % of a peer's CPU | The lab's own delays | `--real-network`, on loopback |
+|---|---|---|
+| Measuring | 0.16, 0.17 | 0.12, 0.13 |
+| The lab's network and disk | 4.9, 4.8 | 3.2, 3.1 |
+| The lab's samples | 1.1, 1.0 | 0.8, 0.9 |
+
+The aim for the lab's two rows together was 5%. With its own delays it misses that. On loopback peers find no delay and use TCP, so the second column says little of many hosts.
+
+## Changes to the lab, which are no gains of the product
+
+- A host signs a past only for its own arcs, and does not check what it has just signed. One of 256 hosts of 40,000 peers was ready in 74 and 78 s on four cores, with 274 s of CPU and 700 MB at most, under a limit of 20,000 files. Signing is nearly half of that. Its peers were not started.
+- The watcher of pauses sleeps on a timer that wakes a peer once. Its gain was not measured alone.
+- A preload that is kept to a stretch of the ring takes more laps, so that its arcs get the bursts that any others do. They got 16 times that in `target-sixteenth`.
+
+Not done: the simulator still charges a web page what it charges any client, and gives an old ring no spares.
+
+## The hottest account
+
+A real run had left that account's order undecided. Simulated cuts did not, but peers that were paused half of the time did, on one seed of four, and on another once its times were widened by 25 ms as a merge widens them.
+
+The guess was that hundreds of open adds of 1 to 10 leave too many choices, and that amounts must tell them apart. That was wrong. The sweep had fitted every balance, and 4 of about 7,000 places were still wrong:
+it had put more adds between two balances than there were versions between them. The annealer mended three, failed at the fourth, and threw the whole sweep away. More retries changed nothing.
+
+A second sweep, tried only if the first fails, treats balances with close versions as one instant and puts as few adds between them as it can. A replay still judges the order, so it cannot pass a wrong history.
+
+| Histories ordered by sweeps alone, with reads thinned 1 to 64 times, and widened or not | One sweep | Two |
+|---|--:|--:|
+| The seed that it was made on | 7 of 12 | 12 of 12 |
+| Three new seeds | 11 of 18 | 18 of 18 |
+
+The real run's record was not kept, so it was not tried. Transactions of such an account are still often left out of `strictly_serializable`: 34% were covered on the first seed.
+`--max-ops` checks more keys than the scenario's quarter. It is not the default, since on many hosts each checked write first waits for a sync of the lab's own.

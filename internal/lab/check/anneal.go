@@ -60,25 +60,27 @@ func anneal(lanes []*lane, attempts int, seed uint64) {
 			tries = busyAttempts
 		}
 		if len(lanes) == 1 {
-			a.sweep(l)
+			if a.sweep(l, false); !l.solved {
+				a.sweep(l, true)
+			}
 		}
 		for i, limit := 0, a.moves+laneMoves; i < tries && a.moves < limit && !l.solved; i++ {
 			a.temperature = temperatures[i%len(temperatures)]
 			a.attempt(l)
 		}
 		if len(lanes) > 1 && !l.solved { // a sweep leaves its anchors little room to suit later lanes, so it comes last
-			a.sweep(l)
+			a.sweep(l, false)
 		}
 	}
 }
 
 // sweep makes an attempt from a guess at the whole of a busy counter's order.
-func (a *annealer) sweep(l *lane) {
+func (a *annealer) sweep(l *lane, frugal bool) {
 	if !l.busy() || l.key.Kind != scenario.Counter {
 		return
 	}
 	a.moved, a.temperature = a.moved[:0], temperatures[0]
-	newSweep(l).run(a.push)
+	newSweep(l, frugal).run(a.push)
 	for _, m := range a.stale {
 		a.setCost(m, m.weigh())
 	}

@@ -18,6 +18,16 @@ func TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun(t *testing.T) {
 	require.True(t, h.ordersAlone(h.byKey[record.Key{Data: 1}], 1))
 }
 
+// The history is a hot account's first minute, from a simulated ring whose peers were paused half of the time. Hundreds of
+// adds are open at once, and some balances are only a few versions apart.
+func TestASweepLeavesFewAddsBetweenCloseVersions(t *testing.T) {
+	t.Parallel()
+	r, err := record.Load("testdata/undecided-close-versions.gob.gz")
+	require.NoError(t, err)
+	h := newHistory(r.Scenario, pointersTo(r.Keys), pointersTo(r.Ops))
+	require.True(t, h.ordersAlone(h.byKey[record.Key{}], 0))
+}
+
 // Each of 4,000 requests overlaps 300 others.
 func TestABusyAccountIsDecidedEitherWay(t *testing.T) {
 	t.Parallel()

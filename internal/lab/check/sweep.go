@@ -40,6 +40,8 @@ type gate struct {
 	anchors []*movable
 	gap     int64
 	moved   bool
+	// tight is set if its versions leave room for few adds before it.
+	tight bool
 	// An add must precede it if its latest is below earliest, and cannot if its earliest is above latest.
 	earliest, latest instant
 	reached          sweepState
@@ -53,7 +55,8 @@ type sweepState struct {
 	open  []*movable
 }
 
-func newSweep(l *lane) *sweep {
+// newSweep, if it is frugal, puts as few adds as it can between versions that are close, since each needs one of its own.
+func newSweep(l *lane, frugal bool) *sweep {
 	s := &sweep{}
 	slots := slices.Clone(l.slots[:len(l.slots)-1])
 	for _, m := range l.doubtful {
@@ -71,14 +74,17 @@ func newSweep(l *lane) *sweep {
 			continue
 		}
 		gap, moved := n.state.number-n.delta-last.number, !n.facet.changes && n.state.version != last.version
-		if len(s.gates) == 0 || gap != 0 || moved || n.state.version-last.version > nearVersions {
-			s.gates = append(s.gates, &gate{gap: gap, moved: moved, earliest: -unplaced, latest: unplaced})
+		if near := n.state.version-last.version <= nearVersions; len(s.gates) == 0 || gap != 0 || moved || !near {
+			s.gates = append(s.gates, &gate{gap: gap, moved: moved, tight: frugal && near, earliest: -unplaced, latest: unplaced})
 		}
 		g := s.gates[len(s.gates)-1]
 		g.anchors, g.earliest, g.latest, last = append(g.anchors, m), max(g.earliest, m.earliest), min(g.latest, m.latest), n.state
 	}
 	for i := len(s.gates) - 2; i >= 0; i-- {
-		s.gates[i].latest = min(s.gates[i].latest, s.gates[i+1].latest)
+		g, next := s.gates[i], s.gates[i+1]
+		if g.latest = min(g.latest, next.latest); next.tight {
+			g.earliest = max(g.earliest, min(next.earliest, g.latest))
+		}
 	}
 	slices.SortStableFunc(s.adds, byEarliest)
 	return s
@@ -171,7 +177,7 @@ func (s *sweep) pass(i int, at sweepState) (_ sweepState, fits bool) {
 		}
 		var chosen []*movable
 		if fits = gap == 0 && (!g.moved || len(g.taken) > 0); !fits {
-			chosen = cheapest(free, gap, at.now)
+			chosen = cheapest(free, gap, at.now, g.tight)
 			fits = chosen != nil
 		}
 		for _, m := range chosen {
@@ -199,9 +205,16 @@ func (s *sweep) regret(i int) (back int) {
 }
 
 // cheapest gives one or more adds that come to a sum, or nil. It looks among the cheaper ones first.
-func cheapest(adds []*movable, sum int64, now instant) []*movable {
+func cheapest(adds []*movable, sum int64, now instant, fewest bool) []*movable {
+	const most = float64(stallLimit << instantBits)
 	cost := func(m *movable) float64 {
-		return m.weight * min(float64(m.latest)-float64(now), float64(stallLimit<<instantBits))
+		wait := m.weight * min(float64(m.latest)-float64(now), most)
+		if fewest && m.earliest > now { // it would move the instant on, and force others in
+			return wait + 4*most
+		} else if fewest {
+			return wait + most
+		}
+		return wait
 	}
 	slices.SortStableFunc(adds, func(a, b *movable) int { return cmp.Compare(cost(a), cost(b)) })
 	for n := 16; ; n *= 4 {
