@@ -32,11 +32,11 @@ func TestACapturedHalfHaltsNobodyInTheOther(t *testing.T) {
 		return true
 	}
 	s := w.newSteward("k")
-	smaller := *s.trust.Charter()
-	smaller.Serial, smaller.Settings.ArcPeers = 1, 4
-	require.NoError(t, s.trust.Adopt(new(w.Genesis.Sign(smaller))))
+	routine := *s.trust.Charter()
+	routine.Serial = 1
+	require.NoError(t, s.trust.Adopt(new(w.Genesis.Sign(routine))))
 	s.tellAll(&wire.Located{Lineage: &wire.Lineage{Checkpoints: s.trust.Since(0), Cohort: whole}})
-	require.True(t, w.Await(3*time.Hour, func() bool { return split != nil }), "set-up: the arc splits")
+	w.splitAt(4, w.Peers, 3*time.Hour, func() bool { return split != nil })
 	w.Run(time.Minute)
 
 	lower, heir := halves[0], halves[0]

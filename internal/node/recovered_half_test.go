@@ -39,7 +39,6 @@ func TestARecoveryOfOneHalfHaltsNobodyInTheOther(t *testing.T) {
 				return true
 			}
 
-			// A checkpoint makes arcs smaller.
 			s := w.newSteward(keys[recovered])
 			issue := func(edit func(*wire.Charter), cohort wire.Cohort) {
 				next := *s.trust.Charter()
@@ -49,8 +48,8 @@ func TestARecoveryOfOneHalfHaltsNobodyInTheOther(t *testing.T) {
 				require.NoError(t, s.trust.Adopt(&signed))
 				s.tellAll(&wire.Located{Position: s.at, Lineage: &wire.Lineage{Checkpoints: s.trust.Since(0), Cohort: cohort}})
 			}
-			issue(func(c *wire.Charter) { c.Settings.ArcPeers = 4 }, w.Genesis.Founding.Cohorts[0])
-			require.True(t, w.Await(3*time.Hour, func() bool { return w.Arc(0).Arc == halves[0].String() }), "set-up: the arc splits")
+			issue(func(*wire.Charter) {}, w.Genesis.Founding.Cohorts[0])
+			w.splitAt(4, w.Peers, 3*time.Hour, func() bool { return w.Arc(0).Arc == halves[0].String() })
 			w.Run(time.Minute)
 
 			plan := s.plan()

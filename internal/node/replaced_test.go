@@ -47,8 +47,8 @@ func TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration(t *testing.T) {
 				require.NoError(t, s.trust.Adopt(&signed))
 				s.tellAll(&wire.Located{Position: s.at, Lineage: &wire.Lineage{Checkpoints: s.trust.Since(0), Cohort: cohort}})
 			}
-			issue(func(c *wire.Charter) { c.Settings.ArcPeers = 4 }, w.Genesis.Founding.Cohorts[0])
-			require.True(t, w.Await(time.Hour, func() bool { return w.Arc(0).Arc == halves[0].String() }), "set-up: the arc splits")
+			issue(func(*wire.Charter) {}, w.Genesis.Founding.Cohorts[0])
+			w.splitAt(4, w.Peers, time.Hour, func() bool { return w.Arc(0).Arc == halves[0].String() })
 			w.Run(time.Second)
 			_, err := w.app.Get(key) // the client learns the half's cohort
 			require.Error(t, err)

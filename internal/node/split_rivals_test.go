@@ -53,9 +53,9 @@ func (s *side) split(t *testing.T, w *world) {
 	for range 5 {
 		s.peers = append(s.peers, w.Join(simring.PeerConfig{}))
 	}
-	s.amend(t, func(c *wire.Charter) { c.Settings.ArcPeers = 4 })
-	require.True(t, w.Await(time.Hour, func() bool { return s.holding(0).Arc != ring.Arc{}.String() }), "set-up: the arc splits")
-	s.amend(t, func(c *wire.Charter) { c.Settings.ArcPeers = 1000 })
+	s.amend(t, func(*wire.Charter) {})
+	w.splitAt(4, s.peers, time.Hour, func() bool { return s.holding(0).Arc != ring.Arc{}.String() })
+	s.amend(t, func(*wire.Charter) {})
 	w.Run(time.Minute)
 }
 

@@ -6,6 +6,7 @@ func TestTrustNeedsEveryRule(t *testing.T) {
 	const merge, adopt, card = "identity/merge.go", "identity/adopt.go", "identity/card.go"
 	expectCaught(t, "identity", []removal{
 		{"revocations add up", merge, "merged.Revoked = append(merged.Revoked, key)", skipped, "TestNoLaterCheckpointDropsARevocation"},
+		{"settings never fall", merge, "merged.Settings = Raise(old.Settings, next.Settings)", skipped, "TestNoLaterCheckpointLowersTheSettings"},
 		{"anchors never go back", merge, "merged.Anchors = laterAnchors(old.Anchors, next.Anchors)", skipped, "TestNoLaterCheckpointBringsBackARetiredCohort"},
 		{"a retired steward stays out", merge, "merged.Council = old.Council", skipped, "TestNoLaterCheckpointBringsBackARetiredSteward"},
 		{"a list of kept cards never grows", merge, "clause.Kind == wire.ClauseKeep && wasRevoked[clause.Key]", alwaysFalse, "TestAnEndedKeyKeepsOnlyTheListedCards"},
