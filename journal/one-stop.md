@@ -60,3 +60,21 @@ Each voter works out an ending from its own number of standbys. If a change of c
 
 The game `raised-seats` found nothing in 150 seeds. With the lower bound removed it finds the harm on seed 9, though at first only on seed 145, until its liars had a voter go before they proposed.
 It does not find the first row's stall or a removed upper bound in 150 seeds, since its endings seldom have more candidates than places. `TestAnEndingMayHaveAnyPlacesFromThoseFilledToThoseAllowed` covers both bounds.
+
+I had missed that nine of `node`'s tests made an arc split by a checkpoint that lowered `arc_peers`. Letting the newest change win, as for quotas, would have spared them, but would also let one command split every arc of a ring for good. They now narrow each peer's merged settings instead.
+
+## On real processes
+
+Each trial of [ringstress](../ringstress/README.md) began on 4fdf3b8f's programs, with 12 peers, 4 arcs and cohorts of 7, under 30 or 40 requests a second. They ran on four cores of a machine that other work had saturated, so no time is given.
+
+| Trial | The stop | Calls recorded, before the beat | With it | Promises broken |
+|---|---|--:|--:|--:|
+| `stop` | SIGTERM; f voters and two apps stay on the old release for a minute | 20,224 | 13,139 | 0 |
+| `atonce` | SIGKILL of all, as the first ends an epoch | 6,519 | 6,025 | 0 |
+| `midway` | SIGKILL, a peer at a time, beginning in a handoff | | 6,636 | 0 |
+| `laggards` | SIGKILL within about a second, while standbys and f voters are paused; those start first | 6,996 | 7,428 | 0 |
+
+The second `stop` left out the crashes that follow. It also settled a write that the old command had left in doubt, and heard that command say that it is too old.
+The trials from versions 0.1 to 0.4, `upgrade` and `wideupgrade` were not run again. Those releases' fixtures were.
+
+`v5-killed.zip` is the form that needs no old program: 4fdf3b8f's peers, killed in one process with eight transfers in flight.
