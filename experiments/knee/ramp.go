@@ -45,7 +45,7 @@ func (r *ramp) note(op *record.Op) {
 	s.waits[op.Stream] = append(s.waits[op.Stream], wait)
 }
 
-// schedule has each step's costs measured, and its coordinator frozen.
+// schedule has each step's costs measured, and its coordinator frozen or lost.
 func (r *ramp) schedule(world *simring.Ring, warmup time.Duration, hot *arc) {
 	for i, s := range r.steps {
 		from, before := warmup+r.start(i), map[*holder]uint64{}
@@ -56,6 +56,9 @@ func (r *ramp) schedule(world *simring.Ring, warmup time.Duration, hot *arc) {
 			}
 		})
 		world.At(from+*step/3, func() {
+			if h := hot.coordinator(); h != nil && i > 0 && i <= *losses {
+				h.PowerOff()
+			}
 			for _, h := range hot.holders {
 				before[h] = h.Traffic().BytesOut
 				h.reset()
