@@ -78,7 +78,7 @@ func (f *filling) fits(w *waiter, bytes int) bool {
 // try runs a waiter, unless it should stay queued. Voters never do the work for one that does.
 func (f *filling) try(w *waiter) bool {
 	before, dated := f.layer.work, f.dated
-	if f.step(asPacked(f.entries, &w.entry), &w.entry.Signed.Txns[0], w.body, &f.queue) {
+	if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
 		return true
 	}
 	f.wasted, f.layer.work, f.dated = f.wasted+f.layer.work-before, before, dated

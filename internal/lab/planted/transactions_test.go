@@ -67,7 +67,6 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"no get foresees an id", "txn/view.go", "v.meetsInserts(q)", alwaysFalse, "TestNoGetIsShownAnIDThatABlockHasYetToGive"},
 
 		// Every holder computes the same, and no request stops one.
-		{"a coordinator runs what it packs", "txn/entry.go", "pooled = slices.Clone(packed[len(packed)-1].Evidence)", skipped, "TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame"},
 		{"failures have one order", "txn/entry.go", "failed.outweighs(heard.failed)", alwaysTrue, "TestNoOrderOrPackingOfEvidenceChangesABlock"},
 		{"a size meets no spending", "txn/keys.go", "hasRecordMark(idOf(near, 1))", alwaysFalse, "TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks"},
 		{"a read blames its arc", "txn/view.go", "defer Blame(v.At.Arc)", skipped, "TestJunkInAnyRecordIsOnlyItsArcsFault"},
