@@ -26,7 +26,15 @@ A knee is the last step at which 99% end in 1.5 s. Bytes are those of all the ar
 
     go run ./experiments/knee -kind account -cohort unlucky -rates 150,150,150 -seed 11
 
-KNEES
+| | Before | With the word |
+|---|---|---|
+| No fibre, 150 a second: in time, on seeds 11 to 13, three steps each | 0 to 30% | 100%; at worst 770 / 1,175 |
+| Its knee, on seed 1, in steps of 40, 80, 150, 200 and 280 | 40 | 200 |
+| The median arc's, on seed 11 | 200 | 560, the last step tried |
+| A transfer's kB at 150 a second: no fibre; median | 95 to 121, in overload; 88 | 34 to 40; 40 |
+| Signatures that each voter checks for it, but for cards | 14 | 1 |
+
+With the beat and compressed blocks too, seed 11 has 99.8 to 100% in time, at 730 / 910 and 32 kB.
 
 | Transfers' waits, on seeds 11, 12 and 13 | Before | With the word |
 |---|---|---|
