@@ -26,6 +26,8 @@ Several outages of that run could not be traced at all: a result file dropped ev
   The delay that its packets met needs no guess. Sampled at each commit it read 2 to 52 ms, since a commit comes when the queue has drained. Sampled as messages arrive it reads 28 to 190 ms, and 1 ms on a line with room.
 - **Refusals as a sign of load, and "a key may be locked" as a sign of another arc.** The full uplink gave both. They are named only when nothing else is.
 - **A coordinator as a peer that committed a block in that role.** The slowest host had lost the role before any of its blocks was committed, and so had no cause.
+- **The first run of 2,560 peers showed three more.** The five slowest arcs were ones that no longer existed, since errors that name no arc went to the founding one: its halves now share them.
+  Hosts whose peers stalled for 69% of the time were said to have slow disks too, since a stalled peer hears of its syncs late, and full uplinks at 28% busy. And one cause was named once for each coordinator.
 - **The mean lateness of timers** was not built: a paused process has few timers due, and rings many on time between pauses. The time in which any was overdue counts each pause once.
 
 ## What it costs

@@ -72,11 +72,10 @@ func (f *Facts) Reasons() (reasons []Reason) {
 	}
 	if f.Stalled >= starvedShare {
 		reasons = append(reasons, Because(Starved, "stalled for %.0f%% of the time", 100*f.Stalled))
-	}
-	if f.Sync >= slowSync {
+	} else if f.Sync >= slowSync { // a peer that stalls hears of its syncs late, whatever its disk
 		reasons = append(reasons, Because(Disk, "a sync takes %d ms", f.Sync.Milliseconds()))
 	}
-	if f.Backlog >= longBacklog || f.Sending >= fullShare {
+	if f.Backlog >= longBacklog && f.Stalled < starvedShare || f.Sending >= fullShare { // stalls delay packets too
 		reasons = append(reasons, Because(Uplink, "%.0f%% busy, with a backlog of %d ms", 100*f.Sending, f.Backlog.Milliseconds()))
 	}
 	if f.RefusedRate >= leastRefused && len(reasons) == 0 { // each of those ends in refusals too

@@ -110,6 +110,20 @@ type Laggard struct {
 	Why  []spent.Reason `json:"why"`
 }
 
+// gathered names each cause once, with its first two details.
+func gathered(reasons []spent.Reason) (causes []spent.Reason) {
+	doubled := map[spent.Cause]bool{}
+	for _, r := range reasons {
+		i := slices.IndexFunc(causes, func(c spent.Reason) bool { return c.Cause == r.Cause })
+		if i < 0 {
+			causes = append(causes, r)
+		} else if !doubled[r.Cause] && causes[i] != r {
+			causes[i].Detail, doubled[r.Cause] = causes[i].Detail+"; "+r.Detail, true
+		}
+	}
+	return causes
+}
+
 func because(reasons []spent.Reason) string {
 	return cmp.Or(spent.Explain(reasons), "nothing stands out")
 }

@@ -47,11 +47,16 @@ func (s *span) gatherArcs() {
 			writeRates[a.Arc] = append(writeRates[a.Arc], p.rate(figures.Writes))
 		}
 	}
-	for _, f := range s.Spent.Failures {
-		if s.has(f.Due) {
-			of(f.Arc).unanswered += f.Count
-			of(f.Arc).locked += f.Count * count(strings.Contains(f.Message, "another arc"))
+	live, heirs := slices.SortedFunc(maps.Keys(arcs), record.CompareArcs), map[ring.Arc][]ring.Arc{}
+	for i, f := range s.Spent.Failures {
+		if !s.has(f.Due) {
+			continue
 		}
+		if heirs[f.Arc] == nil {
+			heirs[f.Arc] = heirsOf(f.Arc, live)
+		}
+		a := of(heirs[f.Arc][i%len(heirs[f.Arc])])
+		a.unanswered, a.locked = a.unanswered+f.Count, a.locked+f.Count*count(strings.Contains(f.Message, "another arc"))
 	}
 	for _, t := range turnsOf(s.Spent.Changes) {
 		if s.has(t.at) && t.Term == 0 {
@@ -66,6 +71,14 @@ func (s *span) gatherArcs() {
 		s.arcs = append(s.arcs, arcs[arc])
 	}
 	s.usualRate = quantile(each(s.arcs, func(a *arcSpan) float64 { return a.rate }), 0.499)
+}
+
+// heirsOf are those that share an arc's errors: itself, unless it had split before the window.
+func heirsOf(arc ring.Arc, live []ring.Arc) []ring.Arc {
+	if heirs := where(live, arc.Covers); len(heirs) > 0 && heirs[0] != arc {
+		return heirs
+	}
+	return []ring.Arc{arc}
 }
 
 func (s *span) isBusy(a *arcSpan) bool {
@@ -112,7 +125,10 @@ func (s *span) whyArc(a *arcSpan) []spent.Reason {
 	if a.handoffs > 0 {
 		others = append(others, spent.Because(spent.Handoff, "%d", a.handoffs))
 	}
-	return slices.Compact(slices.Concat(faults, facts.Reasons(), others))
+	if len(a.voters) == 0 {
+		others = append(others, spent.Because(spent.Fault, "none of its voters reported"))
+	}
+	return gathered(slices.Concat(faults, facts.Reasons(), others))
 }
 
 // stops reports whether an event takes a peer out of its arcs.

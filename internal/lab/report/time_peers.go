@@ -170,7 +170,7 @@ func (s *span) whyHost(h *hostSpan) []spent.Reason {
 			reasons = append(reasons, spent.Because(why[0].Cause, "in %s, which it coordinated", a.Arc))
 		}
 	}
-	return reasons
+	return gathered(reasons)
 }
 
 // slowestHosts has the most stalled one too, even if it coordinated nothing.

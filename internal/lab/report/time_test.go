@@ -135,7 +135,7 @@ func TestAnOutageCanBeTracedFromTheReports(t *testing.T) {
 		return string(text)
 	}
 	for _, text := range []string{out.String(), read("time.md"), read("report.html")} {
-		assert.Regexp(t, `fault \(the cut at 4 s took \d of its voters\)`, text)
+		assert.Regexp(t, `fault \(the cut at 4 s took \d of its voters[;)]`, text)
 	}
 	trace := read("trace.txt")
 	assert.Regexp(t, `(?m)^\d\d\* +4.00  cut of \d voters$`, trace)
@@ -150,4 +150,15 @@ func TestAnOutageCanBeTracedFromTheReports(t *testing.T) {
 		unanswered += second.Outcomes[record.Unavailable] + second.Outcomes[record.Unknown]
 	}
 	assert.Equal(t, unanswered, kept)
+}
+
+func TestTheHalvesOfAnArcShareItsErrorsAndAStallIsNoSlowDisk(t *testing.T) {
+	halves := ring.Arc{}.Halves()
+	stalled := spent.Figures{Span: time.Minute, Stalled: 30 * time.Second}
+	stalled.Syncs.Add(200 * time.Millisecond)
+	s := &span{to: time.Minute, peers: []*peerSpan{{PeerSpent: record.PeerSpent{Figures: stalled, Seats: halves[:]}}}, Record: &record.Record{}}
+	s.Spent.Failures = []record.Failure{{Count: 3}, {Due: time.Second, Count: 3}, {Arc: halves[1], Count: 1}}
+	s.gatherArcs()
+	assert.Equal(t, []int{3, 4}, each(s.arcs, func(a *arcSpan) int { return a.unanswered }))
+	assert.Equal(t, []spent.Cause{spent.Starved}, causes(s.whyArc(s.arcs[0])))
 }
