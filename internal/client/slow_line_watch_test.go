@@ -29,7 +29,7 @@ func TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout(t *testing.T) {
 	}
 	var list, value client.Result
 	slow(2e6).Watch("list", 5*time.Second, func(state client.Result, _ error) { list = state })
-	require.True(t, r.RunUntil(time.Minute, func() bool { return len(list.Items) == 800 }))
+	require.True(t, r.RunUntil(time.Minute, func() bool { return len(list.Items) == 800 }), "the watch has not given the value of the list")
 	slow(1e6).Watch("{club}value", 5*time.Second, func(state client.Result, _ error) { value = state })
 	require.True(t, r.RunUntil(3*time.Minute, func() bool { return len(value.Value) == 1<<20 }), "the watch has not given the value")
 	keys := follow(t, slow(1e6), "club")

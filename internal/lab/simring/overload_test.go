@@ -72,12 +72,23 @@ type overload struct {
 }
 
 func (c overload) check(t *testing.T) {
-	best, flood := c.checkAllButTheRate(t)
-	assert.GreaterOrEqual(t, 10*flood.answered(), 9*best.answered(), "writes answered in the flood")
+	f := c.run(t)
+	f.checkRate(t)
+	f.checkAllButTheRate(t)
 }
 
-// checkAllButTheRate offers a load at a little over what the ring carries, then at three times that, and then at almost nothing.
-func (c overload) checkAllButTheRate(t *testing.T) (best, flood loadCalls) {
+// flooding is how a ring fared: the heavy app near its capacity, in the flood and after it, and another app before, in and after it.
+type flooding struct {
+	best, flood, ownAfter, usual, others, after loadCalls
+	newTerms                                    uint64
+}
+
+func (f flooding) checkRate(t *testing.T) {
+	assert.GreaterOrEqual(t, 10*f.flood.answered(), 9*f.best.answered(), "writes answered in the flood")
+}
+
+// run offers a load at a little over what the ring carries, then at three times that, and then at almost nothing.
+func (c overload) run(t *testing.T) flooding {
 	l := newLoadRig(t, c.ring, c.apps, c.clients)
 	heavy, light := c.load(l), l.puts(5, 100)
 	light.from = []*simring.App{l.NewApp("other")}
@@ -88,7 +99,7 @@ func (c overload) checkAllButTheRate(t *testing.T) (best, flood loadCalls) {
 	}
 	_, usual := offer(5*time.Second, 0.02)
 	offer(5*time.Second, 1)
-	best, _ = offer(10*time.Second, 1)
+	best, _ := offer(10*time.Second, 1)
 	term := l.Arc(0).Term
 	flood, others := offer(10*time.Second, 3)
 	offer(10*time.Second, 0.02)
@@ -96,14 +107,16 @@ func (c overload) checkAllButTheRate(t *testing.T) (best, flood loadCalls) {
 	l.Run(6 * time.Second)
 	t.Logf("%v, and then %v, with %.0f%% of the rest refused early. The other app: %v, half within %v; before %v, and after %v",
 		best, flood, 100*flood.refusedUnsent(), others, others.wait(0.5), usual.wait(0.5), after.wait(0.5))
+	return flooding{best, flood, ownAfter, usual, others, after, l.Arc(0).Term - term}
+}
 
-	assert.Less(t, flood.share(), 0.4, "it is an overload")
-	assert.Greater(t, flood.refusedUnsent(), 0.75)
-	assert.Equal(t, len(others), others.answered())
-	assert.Equal(t, term, l.Arc(0).Term)
-	assert.Equal(t, len(ownAfter)+len(after), ownAfter.answered()+after.answered(), "writes answered after the flood")
-	assert.Less(t, after.wait(0.5), usual.wait(0.5)*5/4)
-	return best, flood
+func (f flooding) checkAllButTheRate(t *testing.T) {
+	assert.Less(t, f.flood.share(), 0.4, "it is an overload")
+	assert.Greater(t, f.flood.refusedUnsent(), 0.75)
+	assert.Equal(t, len(f.others), f.others.answered())
+	assert.Zero(t, f.newTerms)
+	assert.Equal(t, len(f.ownAfter)+len(f.after), f.ownAfter.answered()+f.after.answered(), "writes answered after the flood")
+	assert.Less(t, f.after.wait(0.5), f.usual.wait(0.5)*5/4)
 }
 
 func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
@@ -112,19 +125,19 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 		return func(l *loadRig) loadStream { return l.puts(0, bytes) }
 	}
 	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 110}
-	t.Run("one app's writes", func(t *testing.T) { oneApp.checkAllButTheRate(t) })
+	t.Run("one app's writes", func(t *testing.T) { oneApp.run(t).checkAllButTheRate(t) })
 	t.Run("one app's rate", func(t *testing.T) {
 		if openbug.Fails(t, "R1042", "writes answered in the flood") {
 			return
 		}
-		for c := oneApp; c.ring.World.Seed <= 48 && !t.Failed(); c.ring.World.Seed++ { // about one seed in eight shows it
-			c.check(t)
+		for c := oneApp; c.ring.World.Seed <= 48 && !t.Failed(); c.ring.World.Seed++ { // few seeds show it
+			c.run(t).checkRate(t)
 		}
 	})
 	for name, c := range map[string]overload{
 		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 150},
 		"large writes":       {homeArcs(1, 7, 10), 4, 24, putsOf(100_000), 5},
-		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 300},
+		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 350},
 		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
