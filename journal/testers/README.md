@@ -43,3 +43,5 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Changed tests, and the race run](changed-tests-fifth.md) |
 | | [Restores that stop, overlap and run again](reruns-of-restores.md) |
 | | [A record against every promise, after the last fix](promises-final.md) |
+
+Later: [the signer's word, the stop for rules 8, the beat and Redis resends](rules-8.md), whose scripts are kept.
