@@ -58,7 +58,7 @@ func newAgedRing(t testing.TB, depth uint8, age time.Duration) *agedRing {
 		first.Voters = append(first.Voters, r.member(identity.NewSeed()))
 	}
 	first.Voters, first.Standbys = first.Voters[:19], first.Voters[19:]
-	signed := wire.SignedCharter{Charter: wire.Charter{Ring: identity.RingID(council), Issued: issued, Council: *council, Settings: wire.DefaultSettings}}
+	signed := wire.SignedCharter{Charter: wire.Charter{Ring: identity.RingID(council), Issued: issued, Council: *council, Settings: wire.NarrowSettings}}
 	for _, arc := range ring.Divide(depth) {
 		moveTo(&first, arc)
 		signed.Charter.Anchors = append(signed.Charter.Anchors, wire.Anchor{Arc: first.Arc, Cohort: first.Hash()})

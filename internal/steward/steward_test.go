@@ -16,7 +16,7 @@ import (
 func seededRing(t *testing.T, peers int) *Ring {
 	addrs := make([]string, peers)
 	addrs[0] = "127.0.0.1:1"
-	r, err := MakeRing(Plan{Dir: filepath.Join(t.TempDir(), "ring"), Addrs: addrs, Random: rand.NewChaCha8([32]byte{})})
+	r, err := MakeRing(Plan{Dir: filepath.Join(t.TempDir(), "ring"), Addrs: addrs, Settings: wire.NarrowSettings, Random: rand.NewChaCha8([32]byte{})})
 	require.NoError(t, err)
 	return r
 }
