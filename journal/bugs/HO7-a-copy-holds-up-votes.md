@@ -10,4 +10,4 @@
 
 **Cause.** Probably its votes waited behind that piece. The put is served if the slow peers supply no copies. No fix was tried.
 
-**Test.** `TestAnArcServesWhileASlowVoterSuppliesACopy`, marked.
+**Test.** `TestAnArcServesWhileASlowVoterSuppliesACopy`, marked. It has the arc need its slow voter, which then supplies a piece.

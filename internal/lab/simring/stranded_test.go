@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -360,20 +361,58 @@ func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
 
 func TestAnArcServesWhileASlowVoterSuppliesACopy(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "HO7", "has no super-majority") {
+	if openbug.Fails(t, "HO7", "a put was not served") {
+		return
+	}
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	for i := range 16 {
+		require.NoError(t, w.app.Put(fmt.Sprint(i), string(make([]byte, 1_000_000))), "set-up")
+	}
+	w.Run(10 * time.Second)
+	prune(w.Peers)
+	others := slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool { return p.Holding(0).Role != node.RoleVoter })
+	slow, newcomer := others[2], w.admitNear(ring.Arc{}, simring.PeerConfig{Link: homeLink(5)})
+	slow.SetLink(homeLink(2))
+	fetched := false
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		fetched = fetched || is[*wire.CopyFetch](m) && to == slow.Host
+		return true
+	})
+	others[1].Kill()
+	w.Run(10 * time.Second)
+	require.NoError(t, w.app.Put("k", "served"), "set-up: the slow voter is needed, and is enough")
+	newcomer.Restart()
+	for end := w.Elapsed() + 3*time.Minute; w.Elapsed() < end; w.Run(time.Second) {
+		require.NoError(t, w.app.Put("k", "served"), "a put was not served")
+	}
+	require.True(t, fetched, "set-up: the slow voter supplies a piece")
+}
+
+func TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "CP2", "they still lag") {
 		return
 	}
 	for megabytes := 12; megabytes < 18; megabytes++ {
-		newChangeover(t, 4, 3, 7, homeLink(2)).requireServiceAfterBurst(megabytes)
+		w := newChangeover(t, 4, 3, 7, homeLink(2))
+		w.burst(megabytes)
+		for end := w.Elapsed() + 3*time.Minute; !w.allAreIn(); w.Run(time.Second) {
+			_ = w.app.Put("k", "served") // HO7 may fail it
+			require.Less(t, w.Elapsed(), end, "they still lag")
+		}
+	}
+}
+
+func (w *changeover) burst(megabytes int) {
+	for i := range megabytes {
+		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}}})
+		w.Run(200 * time.Millisecond)
 	}
 }
 
 func (w *changeover) requireServiceAfterBurst(megabytes int) {
 	t := w.t
-	for i := range megabytes {
-		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}}})
-		w.Run(200 * time.Millisecond)
-	}
+	w.burst(megabytes)
 	for end := w.Elapsed() + 3*time.Minute; !w.allAreIn(); w.Run(time.Second) {
 		require.NoError(t, w.app.Put("k", "served"))
 		require.Less(t, w.Elapsed(), end)
