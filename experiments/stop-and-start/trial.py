@@ -42,7 +42,7 @@ def expect(holds, *what):
 class Peer:
     def __init__(self):
         self.n = len(peers) + 2
-        self.home, self.addr, self.process, self.id = f"{DIR}/p{self.n}", f"10.77.0.{self.n}:7400", None, None
+        self.home, self.addr, self.process, self.id = f"{DIR}/p{self.n}", f"10.213.0.{self.n}:7400", None, None
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
         while open(f"/proc/{holder}/comm").read() != "sleep\n":
             time.sleep(.01)
@@ -67,7 +67,7 @@ class Peer:
         return status["arcs"]
 
 
-def plug(n, *enter): run(*enter, "sh", "-c", f"ip link set lo up && ip addr add 10.77.0.{n}/24 dev t{n} && ip link set t{n} up")
+def plug(n, *enter): run(*enter, "sh", "-c", f"ip link set lo up && ip addr add 10.213.0.{n}/24 dev t{n} && ip link set t{n} up")
 
 
 def cut(*some): print(*(p.n for p in some), file=wire.stdin, flush=True)

@@ -1,4 +1,4 @@
-// wire HOSTS DELAY_MS makes the tun devices t1 to tHOSTS, and carries packets for 10.77.0.N to tN after the delay.
+// wire HOSTS DELAY_MS makes the tun devices t1 to tHOSTS, and carries packets for 10.213.0.N to tN after the delay.
 // Each line of its input, such as "3 4 5", cuts those hosts off from the others. An empty one heals.
 #define _GNU_SOURCE
 #include <fcntl.h>

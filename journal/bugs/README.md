@@ -18,6 +18,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
+| [BT1](BT1-a-burst-jams-an-idle-arc.md) | a burst of a few hundred writes jammed an idle arc | fixed | `TestANewClientsBurstDoesNotJamAnIdleArc` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
@@ -36,6 +37,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL7](CL7-a-damaged-note-blocked-a-key.md) | one bad bit in a remembered write blocked its key | fixed | `TestADamagedDeadlineBlocksNoKey` |
 | [CL8](CL8-a-limited-devices-write-timed-out.md) | a limited device's write outside its groups timed out | fixed | `TestALimitedDevicesWriteOutsideItsGroupsIsDenied` |
 | [CL9](CL9-a-small-client-refused-its-transfers.md) | a small client refused transfers that a slow arc would have served | fixed | `TestACutDoesNotOverloadARingWithLittleCPUToSpare` |
+| [CP1](CP1-small-writes-fill-a-deep-buffer.md) | many small writes fill a slow home's uplink queue | **open** | `TestManySmallWritesKeepTheHomesQueueShort` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
@@ -137,13 +139,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md) | an upgrade passed for a power cut (also FJ7) | fixed | `TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs` |
 | [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
 | [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours (also FJ12) | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
-| [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed | `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease` |
+| [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed |  |
 | [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [FK2](FK2-a-copy-took-a-full-disks-last-room.md) | a voter on a full disk exited, and did so at each start | fixed | `TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow` |
 | [FL1](FL1-three-ways-round-the-wait.md) | three ways round the wait after every disk went back | fixed | `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` |
-| [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 kept an arc out after its voters rebooted | fixed | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
+| [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 kept an arc out after its voters rebooted | fixed | `TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise` |
 | [FL3](FL3-restored-homes-asked-for-the-wrong-remedy.md) | homes that were all copied back asked for a remedy that does not work | fixed | `TestRestoredHomesAskForARecoveryAndNotAnAcceptedOutage` |
 | [FL4](FL4-a-voter-exited-on-a-full-btrfs-disk.md) | a voter still exited when snapshots filled its btrfs disk | fixed | `TestAWriteThatIsToldToTryAgainGoesOnWhereItStopped` |
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
@@ -171,7 +173,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | **open** | `TestARestoreThatStopsAmongTheAccountsResumes` |
 | [FU1](FU1-a-listener-holds-the-port-to-open.md) | a peer's own control listener can hold the port that it must open | **open** | `TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort` |
 | [FU2](FU2-a-scrub-keeps-deleted-values.md) | a deleted value can outlast a purge that begins during a scrub | **open** | `TestAPurgeErasesWhatWasDeletedBeforeASnapshotOpened` |
-| [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
+| [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
@@ -212,7 +214,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
 | [J17](J17-overruled-newcomer-invites.md) | a newcomer whose change of council was overruled was said to admit apps | fixed | `TestAChangeOfCouncilThatAnotherOverrulesFails` |
 | [J18](J18-forty-splits-made-a-snapshot-spin.md) | an arc that had split 40 times made a snapshot spin | fixed | `TestAnArcThatHasSplitFortyTimesIsRefusedAtOnce` |
-| [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
+| [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed |  |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J23](J23-a-crowd-of-first-contacts.md) | a crowd of first contacts stops arcs on slow lines | **open** | `TestACrowdOfFirstContactsStopsNoArc` |
 | [J24](J24-too-little-cpu.md) | a ring with far too little CPU answers almost nothing | **open** | `TestARingWithFarTooLittleCPUAnswersWhatItCan` |
@@ -291,6 +293,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [M10](M10-a-door-inflated-a-message.md) | under Node, a door could inflate a message a thousandfold, and delay exit | fixed |  |
 | [M11](M11-the-package-left-the-old-program.md) | the package did not upgrade a peer that `setup` had installed | fixed | `TestThePackageUpgradesAPeerThatSetupInstalled` |
 | [M12](M12-windows-never-saw-a-full-disk.md) | a full disk was not known as such on Windows | fixed | `TestWindowsOwnCodeMeansAFullDiskThereAlone` |
+| [M13](M13-a-stock-client-resent.md) | a stock Redis client applied a write twice after a stall of a second | fixed | `TestAResendAfterTheLibrarysTimeoutIsNotApplied` |
+| [M14](M14-browsers-refuse-some-ports.md) | browsers refuse some ports, so such a peer was no door | fixed | `TestStatusSaysIfBrowsersRefuseThePort` |
+| [M15](M15-logging-out-deleted-the-witness.md) | logging out deleted the witness | fixed | `TestAWitnessGoesWhereLoggingOutLeavesItButAnOldOneIsKept` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
 | [ME3](ME3-a-resend-was-told-that-it-failed.md) | the resend of a saved payment was told that it had failed | fixed | `TestAResendGetsItsFirstOutcomeThoughTheRightsHaveGone` |
@@ -304,6 +309,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME13](ME13-a-lost-file-locked-members-out.md) | after `--other-file-lost`, members could not get back in | fixed | `TestMembersGetBackInAfterTheFileThatResetOneIsLost` |
 | [ME14](ME14-books-read-in-two-steps.md) | a balance and its history seemed to differ by 1 | fixed | `TestAMemberLocksOnlyWhatItMayWrite` |
 | [ME15](ME15-a-word-that-nothing-follows.md) | a member's payment sent the payee's arc a useless message | fixed | `TestBusyMembersPaymentsStillReachThePayeeLast` |
+| [MS90](MS90-a-hosts-disk-capped-declared-data.md) | a host's disk capped the room for declared data | fixed | `TestDeclaredDataNeedsNoRealRoom` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -337,12 +343,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP12](OP12-a-denied-account-was-listed.md) | after a restore, the roster showed an account that its member was denied | fixed | `TestTheRosterShowsAnAccountThatARestoreLeavesUnusable` |
 | [OP13](OP13-a-split-raised-the-rules.md) | a split in mid-upgrade raised the rules over old voters | fixed | `TestASplitRaisesNoRulesOverVotersThatCannotRunThem` |
 | [OP14](OP14-released-halves-stayed-out.md) | halves that voters of version 0.4 had released stayed out after the upgrade | fixed | `TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded` |
-| [OP15](OP15-the-months-file-kept-a-peer-from-going-back.md) | a peer with `--monthly-traffic` did not start when it was put back on 0.4 | fixed | `TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses` |
+| [OP15](OP15-the-months-file-kept-a-peer-from-going-back.md) | a peer with `--monthly-traffic` did not start when it was put back on 0.4 | fixed |  |
 | [OP16](OP16-a-stale-card-set-the-quota.md) | a steward's plain `admit` went by a card that was out of date (also OP17) | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP18](OP18-a-draft-dropped-an-accepted-outage.md) | a new draft replaced an unfinished `checkpoint --accept-outage` | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedAcceptanceOfAnOutage` |
 | [OP19](OP19-a-rekeyed-app-could-not-delete.md) | after a rekey, an app with members that was over its quota could not delete | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [OP20](OP20-a-late-checkpoint-shut-clients-out.md) | a routine checkpoint that was published late shut clients out | fixed | `TestAClientAsksForAnAnchorThatItsCheckpointMissed` |
-| [OP21](OP21-two-revocations-stopped-an-arc.md) | two stewards who each revoked one voter at once stopped an arc | fixed, with a limit | `TestTwoRevocationsAtOnceStopNoArc` |
+| [OP21](OP21-two-revocations-stopped-an-arc.md) | two stewards who each revoked one voter at once stopped an arc | **open** | `TestTwoRevocationsAtOnceStopNoArc` |
 | [OP22](OP22-two-lost-rekeys-froze-groups.md) | after two lost rekeys, an app with members could write to none of its groups | fixed | `TestAnAppWithMembersCarriesOnAfterTwoLostRekeys` |
 | [OP24](OP24-an-ended-key-was-never-repeated.md) | an ended admission key never reached those who had a change of council first (also OP23) | fixed | `TestAKeyThatWasEndedBesideARaisedThresholdIsEndedAgainByTheNextCheckpoint` |
 | [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
@@ -449,7 +455,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [RC5](RC5-a-merge-dropped-an-accepted-outage.md) | a merge of checkpoints dropped an accepted outage | fixed | `TestNoCheckpointThatMissedAnAcceptedOutageDropsIt` |
 | [RU1](RU1-a-resend-after-full-failed-its-check.md) | a write that was told `full` had used its id up | fixed, with a limit | `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome` |
 | [RU2](RU2-an-idle-arc-kept-expired-keys-in-a-copy.md) | after an upgrade, an idle arc's changes kept an expired key | fixed | `TestALastPageHasAnIdleArcListTheTTLsOfEarlierRules` |
-| [RU3](RU3-a-last-arc-was-asked-to-keep-an-id.md) | a member asked an arc of rules 6 to keep its id | fixed | `TestAFirstSendingAsksNoLastArcOfRules6ToKeepItsID` |
+| [RU3](RU3-a-last-arc-was-asked-to-keep-an-id.md) | a member asked an arc of rules 6 to keep its id | fixed |  |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
@@ -530,8 +536,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R270](R270-a-denial-that-lapsed.md) | a holder gave saved writes up after a cut of three minutes | fixed | `TestAContradictedHolderOutwaitsALongCut` |
 | [R271](R271-a-halted-sleeper-stops-asking.md) | a halted sleeper stopped asking, and stayed halted | fixed | `TestAHaltedSleeperAsksAgainWhenAnswersAreLost` |
 | [R272](R272-a-cut-erases-the-past.md) | liars and a cut could still erase a newcomer's milestones | fixed | `TestANewcomerGetsTheArcsPastAfterALongCut` |
-| [R275](R275-times-from-another-machine.md) | a `.clocks` file from another machine could let a resend apply twice | fixed | `TestTimesFromAnotherMachineAreNotUsed` |
-| [R276](R276-damaged-times.md) | a damaged `.clocks` file was never replaced, and kept peers from being remembered | fixed | `TestDamagedTimesDoNotKeepPeersFromBeingRemembered` |
+| [R275](R275-times-from-another-machine.md) | a `.clocks` file from another machine could let a resend apply twice | fixed |  |
+| [R276](R276-damaged-times.md) | a damaged `.clocks` file was never replaced, and kept peers from being remembered | fixed |  |
 | [R300](R300-every-denier-cut-off.md) | a holder gave up saved writes when every voter that would deny its block was cut off | fixed | `TestAHolderOutwaitsACutThatHidesEveryDenial` |
 | [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | **open** | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
 | [R310](R310-exports-played-differently.md) | the search of exports played a seed differently each time | fixed | `TestAnExportIsOfOneInstantWhateverBefallsIt` |
@@ -681,7 +687,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1040](R1040-overload-barred-a-slow-voter.md) | overload got an honest voter barred | fixed | `TestOverloadGetsNoHonestVoterBarred` |
 | [R1041](R1041-simulated-resends-had-no-bound.md) | simulated TCP resends had no bound | fixed | `TestOneFullDownlinkDoesNotStopAFloodedArc` |
 | [R1042](R1042-a-flood-rests-honest-helpers.md) | a flood rests honest helpers | **open** | `TestALongFloodKeepsItsRateThroughout` |
-| [R1050](R1050-a-cuts-backlog.md) | an arc fails writes while it works off a cut's backlog | **open** | `TestACutsBacklogFailsNoLaterWrite` |
+| [R1050](R1050-a-cuts-backlog.md) | an arc fails writes while it works off a cut's backlog | **open** | `TestSlowUplinksFailNoWriteOnceACutHasHealed` |
 | [R1051](R1051-read-rounds-flood-a-full-uplink.md) | read rounds flood a coordinator's full uplink | fixed | `TestRoundsThatKeepTimingOutAreGivenLonger` |
 | [R1052](R1052-a-relay-starves-what-it-passes-on.md) | a relay's own copy starves the sessions that it passes on | fixed | `TestARelayTakesTurnsBetweenItsOwnCopyAndThoseThatItPassesOn` |
 | [R1053](R1053-few-holders-over-tcp.md) | a peer with NAT and no UDP copies slowly | fixed | `TestACopyTakesLittleMoreThanItsLinkNeeds` |
@@ -742,8 +748,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1640](R1640-hot-accounts-are-undecided.md) | the checker can leave a hot account undecided (also J2) | fixed | `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun` |
 | [R1660](R1660-a-newcomer-starves-at-throttled-holders.md) | a newcomer starves at throttled holders | fixed | `TestNewcomersTakeTurnsAtThrottledHolders` |
 | [R1661](R1661-busy-voters-keep-the-window-open.md) | busy voters keep an arc from settling | fixed | `TestAVoterThatIsBackInAMomentIsNoChurn` |
-| [R1662](R1662-copies-slow-writes.md) | copies slow writes by more than a tenth | **open** | `TestCopiesRaiseTheWriteP99ByATenthAtMost` |
-| [R1700](R1700-old-clients-no-longer-told.md) | old clients were no longer told that they are too old | fixed, with a limit | `TestAnOldClientIsRefusedInWords` |
+| [R1662](R1662-copies-slow-writes.md) | copies slow writes by more than a tenth | fixed | `TestCopiesRaiseTheWriteP99ByATenthAtMost` |
+| [R1700](R1700-old-clients-no-longer-told.md) | old clients were no longer told that they are too old | fixed, with a limit |  |
 | [R1701](R1701-a-loss-that-is-over.md) | a restarted peer believed in a loss that was over | fixed | `TestARestartedPeerIsNotLeftWithReportsOfItsOwnAbsence` |
 | [R1702](R1702-write-off-blames-the-steward.md) | `write-off` could blame the steward when a named voter answered | fixed | `TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff` |
 | [R1720](R1720-an-uplinks-speed-is-learned-late.md) | an uplink's speed is learned late | **open** | `TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes` |
@@ -800,7 +806,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T17](T17-busy-scan.md) | a ledger in use could not be scanned | fixed | `TestALedgerInUseCanBeScanned` |
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
+| [TE1](TE1-a-waiting-write-ran-after-its-resend.md) | a Redis write that was still waiting ran after its resend | fixed | `TestAWriteThatHadNotBegunAtItsHangUpIsAppliedOnce` |
+| [TE2](TE2-a-resend-was-read-before-the-close.md) | a Redis resend was read before the close | fixed | `TestAResendThatIsReadBeforeTheCloseIsNotApplied` |
+| [TE3](TE3-a-script-that-had-heard-was-refused.md) | a script that had heard its reply was refused on its next run | fixed | `TestAScriptThatHeardItsOnlyReplyCanBeRunAgain` |
 | [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
+| [TW1](TW1-a-resend-that-the-gateway-cannot-see.md) | a Redis resend that the gateway cannot see | **open** | `TestAResendThroughAnotherGatewayIsNotApplied` |
+| [TW2](TW2-a-newcomer-took-a-removed-members-account.md) | a newcomer took a removed member's account (`same-name`) | fixed | `TestMembersAndAccounts` |
+| [TW3](TW3-an-import-dropped-fields.md) | an import dropped fields in silence | fixed | `TestNoFieldOfAMembersRecordIsDroppedInSilence` |
+| [TW4](TW4-a-retry-loop-froze-a-tab.md) | retrying at once froze a tab (`retry-freezes`) | fixed |  |
 | [TX1](TX1-a-late-transfer-froze-an-account.md) | a transfer that began late in an outage froze a sound arc's account (also PC2) | fixed | `TestAnIdleClientPlacesNoIntentLateInAnOutage` |
 | [TX2](TX2-half-a-transfer-in-a-sorted-page.md) | one page of `Sorted` showed half of a transfer | fixed | `TestASortedPageShowsNoHalfOfATransfer` |
 | [TX3](TX3-usage-blamed-sound-arcs.md) | under a deadline, `Usage` named sound arcs as missing | fixed | `TestUsageUnderADeadlineMissesOnlyTheSilentArc` |
@@ -822,6 +835,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [V26](V26-hot-multi-was-refused.md) | a rate limit in `MULTI` was refused at 20 hits a second | fixed | `TestOneGatewaysWritesToAHotKeyDoNotDefeatEachOther` |
 | [V28](V28-a-watch-could-not-be-returned.md) | in TypeScript, `return()` did not end a waiting watch | fixed |  |
 | [V29](V29-open-waited-for-storage.md) | a page's `open()` waited for IndexedDB without limit | fixed |  |
+| [V40](V40-idle-connections-hid-a-write.md) | idle connections made a gateway forget a write | fixed | `TestAWriteThatCannotBeNotedIsNotSent` |
+| [V41](V41-readers-exhausted-a-gateway.md) | sixty readers of one list killed a gateway | fixed | `TestCallersPastTheGatewaysMemoryAreRefusedUntilOthersHaveRead` |
+| [V42](V42-a-hot-key-beside-an-own-key.md) | a script on a hot key failed if it also had a key of its own | fixed | `TestScriptsThatShareOnlyAHotKeyDoNotDefeatEachOther` |
+| [V43](V43-writes-fill-a-deep-buffer.md) | a client's writes filled its home's uplink queue | fixed | `TestManyMiddlingWritesKeepTheHomesQueueShort` |
+| [V45](V45-asking-about-a-key-downloaded-it.md) | asking about a key downloaded it | fixed | `TestAnAnswerWithNoContentsFetchesNone` |
+| [V46](V46-sorted-fetched-names-again.md) | `Sorted` fetched a group's names again and again | fixed | `TestCallersThatComeTogetherShareOneListing` |
+| [V47](V47-commands-withdrew-each-other.md) | commands that ran side by side withdrew each other's writes | fixed | `TestAWriteThatAnotherDriverHasJustNotedIsWithdrawnOnlyIfItDoesNotEnd` |
 | [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
 | [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |
 | [W3](W3-holders-without-a-statement.md) | `recover --accept-loss` could not use holders that had all the data | fixed | `TestASurvivorThatMissedTheLastProposalCanBeRecovered` |

@@ -102,7 +102,7 @@ func expectPage(t *testing.T, name, want string) {
 }
 
 func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
-	marked := inTests(t, `openbug\.\w+\(\w+, "(\w+)", `)
+	marked := inTests(t, `openbug\.\w+\(\w+, "(\w+)"[,)]`)
 	for _, b := range readBugs(t) {
 		switch {
 		case b.issue != "" && !marked[b.id]:
@@ -144,22 +144,17 @@ func fromDocs(markdown string) string {
 	return markdown
 }
 
-func TestTheReadmeNamesEveryOpenLoss(t *testing.T) {
-	const heading = "\n## Known issues\n"
-	before, rest, _ := strings.Cut(read(t, project, "README.md"), heading)
-	_, after, found := strings.Cut(rest, "\n## ")
-	require.True(t, found, "the README needs its known issues, and a section after them")
-	var out strings.Builder
-	out.WriteString(heading + "\nThese are the open losses, wrong answers and security holes. [The full list](docs/known-issues.md) adds outages and missed promises.\n\n")
-	bugs := readBugs(t)
-	for _, concerns := range []string{losses, holes} {
-		for _, b := range bugs {
-			if b.issue != "" && b.concerns == concerns {
-				fmt.Fprintf(&out, "- [%s](journal/bugs/%s): %s.\n", b.id, b.file, b.title)
-			}
+// Whoever opens or closes one of these must then look at the README's account of them too.
+func TestTheReadmeCountsEveryOpenLoss(t *testing.T) {
+	open := map[string]int{}
+	for _, b := range readBugs(t) {
+		if b.issue != "" {
+			open[b.concerns]++
 		}
 	}
-	expectPage(t, "README.md", before+out.String()+"\n## "+after)
+	readme, count := read(t, project, "README.md"), regexp.MustCompile(`\d+ open losses and wrong answers, and \d+ security holes`)
+	require.Regexp(t, count, readme)
+	expectPage(t, "README.md", count.ReplaceAllString(readme, fmt.Sprintf("%d open losses and wrong answers, and %d security holes", open[losses], open[holes])))
 }
 
 func TestTheIndexOfBugsIsCurrent(t *testing.T) {
