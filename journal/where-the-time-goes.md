@@ -48,6 +48,8 @@ The aim for the lab's two rows together was 5%. With its own delays it misses th
 - A host signs a past only for its own arcs, and does not check what it has just signed. One of 256 hosts of 40,000 peers was ready in 74 and 78 s on four cores, with 274 s of CPU and 700 MB at most, under a limit of 20,000 files. Signing is nearly half of that. Its peers were not started.
 - The watcher of pauses sleeps on a timer that wakes a peer once. Its gain was not measured alone.
 - A preload that is kept to a stretch of the ring takes more laps, so that its arcs get the bursts that any others do. They got 16 times that in `target-sixteenth`.
+- The lab gives each peer one thread, where the product takes every core once it uses 40% of one. At 2,560 peers a hot arc's coordinator used 633 ms a second and stalled for 23% of the time, on a host that lost only 2% to others.
+  `--fit-threads` runs the product's rule. It is off so that runs can be compared with earlier ones, and its gain was not measured.
 
 Not done: the simulator still charges a web page what it charges any client, and gives an old ring no spares.
 

@@ -20,6 +20,9 @@ type realExperiment struct {
 	Data       string  `help:"Directory for the peers' disks. By default, the system's temporary one." placeholder:"DIR"`
 	ClientRate float64 `default:"1000" help:"An app that offers more requests a second than this gets several clients."`
 	Lookups    float64 `default:"1" help:"New clients a second, on each host, that measure the hops, time and proof of one lookup."`
+	// FitThreads is how the product runs; the gain was not measured. It is off because a busy peer may then take its neighbours'
+	// cores. Turn it on where hosts have cores to spare. See journal/where-the-time-goes.md.
+	FitThreads bool `help:"Let a busy peer use every core, as it does outside the lab. By default each has one."`
 	// Profile shows what the CPU is spent on. It is off because it wakes each profiled process 100 times a second of CPU. Turn it on
 	// for a few hosts of a run. See journal/where-the-time-goes.md.
 	Profile string `help:"Write CPU profiles of the clients and of three peers through this window, into the output directory." placeholder:"WINDOW"`
@@ -42,6 +45,7 @@ func (e *realExperiment) config() (config rack.Config, err error) {
 	}
 	config = rack.Config{
 		Plan: p, Program: []string{self, "peer"}, Data: cmp.Or(e.Data, os.TempDir()), ClientRate: e.ClientRate, Lookups: e.Lookups, Progress: os.Stderr,
+		FitThreads: e.FitThreads,
 	}
 	if i := slices.IndexFunc(p.Windows, func(w scenario.Window) bool { return w.Name == e.Profile }); i >= 0 {
 		config.Profile = &rack.Profile{Window: p.Windows[i], Dir: e.Out}

@@ -28,7 +28,9 @@ func (t *threads) busy(share float64) bool {
 	return t.looksLeft > 0
 }
 
-// fitThreads leaves the number alone if GOMAXPROCS has set it.
+// FitThreads does that for the process until ctx ends, unless GOMAXPROCS has set the number.
+func FitThreads(ctx context.Context) { fitThreads(ctx, usedCPU) }
+
 func fitThreads(ctx context.Context, usedCPU func() (time.Duration, bool)) {
 	used, known := usedCPU()
 	if !known || os.Getenv("GOMAXPROCS") != "" {

@@ -71,7 +71,7 @@ func (f *Facts) Reasons() (reasons []Reason) {
 		reasons = append(reasons, Because(Load, "%.0f requests a second, where %.0f is usual", f.Rate, f.UsualRate))
 	}
 	if f.Stalled >= starvedShare {
-		reasons = append(reasons, Because(Starved, "stalled for %.0f%% of the time", 100*f.Stalled))
+		reasons = append(reasons, Because(Starved, "stalled for %.0f%% of the time", 100*min(f.Stalled, 1))) // a stall is counted where it ends
 	} else if f.Sync >= slowSync { // a peer that stalls hears of its syncs late, whatever its disk
 		reasons = append(reasons, Because(Disk, "a sync takes %d ms", f.Sync.Milliseconds()))
 	}

@@ -42,8 +42,10 @@ func spawn(program []string, logPath string, config *subject.Config) (*child, er
 	if c.logFrom, err = log.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
-	// With many peers on one machine, threads that spin for work cost more than they find.
 	c.Env, c.Stderr = append(os.Environ(), "GOMAXPROCS=1"), log
+	if config.FitThreads {
+		c.Env = append(c.Env, "GOMAXPROCS=")
+	}
 	if err := proc.Tie(c.Cmd); err != nil {
 		return nil, err
 	}

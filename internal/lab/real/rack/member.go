@@ -213,7 +213,7 @@ func (m *member) start() {
 	}
 	c, err := spawn(r.Program, filepath.Join(r.Logs, peer.Name+".log"), &subject.Config{
 		Home: m.home, Node: m.index, Addr: r.addrOf(m.index, m.moves), Join: m.introductions(), Network: r.world,
-		Zero: r.zero, Schedule: *r.metering, SyncTakes: peer.Class.Sync.Duration, SlowDisk: peer.Class.SlowDisk(),
+		Zero: r.zero, Schedule: *r.metering, FitThreads: r.FitThreads, SyncTakes: peer.Class.Sync.Duration, SlowDisk: peer.Class.SlowDisk(),
 		Own: peer.Network, Metered: *peer.Class.Metered, DeclaredBytes: r.Plan.DeclaredBytes(), First: m.Order, Liar: r.liar(peer),
 	})
 	if err != nil {
