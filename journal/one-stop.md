@@ -61,7 +61,7 @@ Each voter works out an ending from its own number of standbys. If a change of c
 The game `raised-seats` found nothing in 150 seeds. With the lower bound removed it finds the harm on seed 9, though at first only on seed 145, until its liars had a voter go before they proposed.
 It does not find the first row's stall or a removed upper bound in 150 seeds, since its endings seldom have more candidates than places. `TestAnEndingMayHaveAnyPlacesFromThoseFilledToThoseAllowed` covers both bounds.
 
-I had missed that nine of `node`'s tests made an arc split by a checkpoint that lowered `arc_peers`. Letting the newest change win, as for quotas, would have spared them, but would also let one command split every arc of a ring for good. They now narrow each peer's merged settings instead.
+I had missed that eight of `node`'s tests made an arc split by a checkpoint that lowered `arc_peers`. Letting the newest change win, as for quotas, would have spared them, but would also let one command split every arc of a ring for good. They now narrow each peer's merged settings instead.
 
 ## On real processes
 
@@ -75,6 +75,9 @@ Each trial of [ringstress](../ringstress/README.md) began on 4fdf3b8f's programs
 | `laggards` | SIGKILL within about a second, while standbys and f voters are paused; those start first | 6,996 | 7,428 | 0 |
 
 The second `stop` left out the crashes that follow. It also settled a write that the old command had left in doubt, and heard that command say that it is too old.
-The trials from versions 0.1 to 0.4, `upgrade` and `wideupgrade` were not run again. Those releases' fixtures were.
+`midway -from 0.4` passed too, with 6,405 calls. The trials from versions 0.1 to 0.3, `upgrade` and `wideupgrade` were not run again. Those releases' fixtures were.
 
 `v5-killed.zip` is the form that needs no old program: 4fdf3b8f's peers, killed in one process with eight transfers in flight.
+
+A client that has found an arc out refuses its requests until a probe is answered. In 6 simulated slow upgrades of one fixture that came 0.2 to 5.8 s after the arc served, and with 4fdf3b8f 0.2 to 3.7 s.
+`TestARingClosesThoughItsPeersAreUpgradedSlowly` had asked through such a client at once, and passed by the probes' phase. It now asks through a new client at once, and through that one 8 s later.
