@@ -27,12 +27,15 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The signer's word](signers-word.md)
 - [Reads past intents](reads-past-intents.md)
 - [Dating a write](dating-a-write.md)
+- [Showing life before a transfer](life-before-a-transfer.md)
+- [Entries, and dating a first write](entries.md)
 - [Bounding what a block does and what an app stores](metering.md)
 - [A light app beside a greedy one](rations.md)
 - [What one arc's word can make others do](one-arcs-reach.md)
 - [When a client asks again](client-retries.md)
 - [The client's leg](clients-leg.md)
 - [The retry storm after a cut](retry-storm.md)
+- [A cut that outlasts itself: the clients' share](clients-after-a-cut.md)
 - [Accounts frozen by a wide cut](wide-cuts.md)
 - [Request ids carry their dates](dated-ids.md)
 - [Arcs keep invented ids for good](invented-ids.md)
