@@ -150,7 +150,7 @@ func (l *lookup) begin() {
 
 func (l *lookup) wait() {
 	l.alarm.Clear()
-	l.alarm.Within(l.courier.backOff(l.courier.patience(kindLocate, host.Pace{}), l.round))
+	l.alarm.Within(l.courier.backOff(l.courier.patience(kindLocate, host.Pace{}), l.round+l.stalls))
 }
 
 // advance asks the next n spare peers, and returns how many it lacked.
@@ -182,7 +182,7 @@ func (l *lookup) ask(to step) bool {
 // stalled opens more paths, or starts over when there are none.
 func (l *lookup) stalled() {
 	if l.stalls++; l.stalls < maxStalls && len(l.spare) > 0 && !l.spent() {
-		l.advance(l.width())
+		l.advance(l.widening())
 		l.wait()
 		return
 	}
@@ -192,6 +192,14 @@ func (l *lookup) stalled() {
 		l.round++
 		l.begin()
 	}
+}
+
+// widening is one path once any peer has responded. The rest may then be slow for lack of CPU, and each new hop costs a handshake.
+func (l *lookup) widening() int {
+	if slices.ContainsFunc(l.hops, func(h hop) bool { return !h.open }) {
+		return 1
+	}
+	return l.width()
 }
 
 // close ends the hop that went to a peer.

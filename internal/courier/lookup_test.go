@@ -135,3 +135,21 @@ func TestAStaleHolderCannotHideTheNewCohort(t *testing.T) {
 	require.Equal(t, 1, o.calls)
 	require.Equal(t, heir.ID, o.Cohort.ID)
 }
+
+func TestALookupAmongSlowHoldersAsksFewOfThem(t *testing.T) {
+	w, asked := newWorld(), 0
+	for _, p := range w.At(low).Peers {
+		p.Script = func(m wire.Message) bool {
+			_, slow := m.(*wire.Locate)
+			if slow {
+				asked++
+				w.After(time.Second, func() { p.Serve(m) })
+			}
+			return slow
+		}
+	}
+	read := w.read(low)
+	w.Run(3 * time.Second)
+	require.Equal(t, 1, read.calls)
+	require.Less(t, asked, 9, "three paths, and three more at each stall, would ask 11")
+}
