@@ -21,11 +21,13 @@ Only the last was built. Each unheard write stands in the way of one write with 
 | A close with replies owed, 20 ms or more after the pipeline began | A timeout. All of that pipeline's writes count, answered or not, since go-redis resends it whole |
 | A close within 20 ms, or a caller that goes on to acknowledge its replies | The end of a script's input |
 | A close that does not acknowledge the last reply | A timeout that crossed it |
-| A reset just after a reply that took over 0.5 s | A timeout with the reply unread. With no bound, a library that ends every connection with a reset would get an error for every other write |
+| A reset just after a reply | A timeout with the reply unread. But some libraries end every connection so. After a host's first reset, only a reply that took over 0.5 s counts, but for a minute after any plain timeout there. Such a library gets one needless error, or more in that minute |
 | Commands that lay unread, and then a close (Linux dates both) | The gateway was paused, and the caller gave up. They are not run. Other connections that lay unread wait 20 ms, so that closes are seen before resends |
 
 The first version passed the runs below, and a tester still found two ways to apply twice: [a write that had not begun](bugs/TE1-a-waiting-write-ran-after-its-resend.md) at the close, and [a resend that was read first](bugs/TE2-a-resend-was-read-before-the-close.md).
 On loopback a reset comes back at once, and each library here has one call under way and pauses before it resends.
+A reset at first counted only after 0.5 s. One of three later runs then applied 2 writes twice, and a run with 55 pauses near a timeout of 300 ms applied 7: the reply had come in the 2 to 10 ms before the close.
+Trusting a host's resets from its first one until its next plain timeout still let 3 through in three such runs, since callers time out together.
 
 ## Runs
 

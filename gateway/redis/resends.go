@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -23,6 +24,7 @@ const (
 	// resendWait is how long after a hang-up its writes are expected again.
 	resendWait = time.Minute
 	maxUnheard = 1 << 18
+	maxHosts   = 1 << 12
 	// maxTwins bounds the sockets that one write looks at. Where more callers than that repeat the same words,
 	// a resend that slips by leaves the first to stop their next write instead, and the sum is the same.
 	maxTwins = 8
@@ -90,6 +92,8 @@ type unheard struct {
 	running map[digest][]*trail
 	// latest has when each was last begun for a caller who was waiting.
 	latest *simplelru.LRU[digest, beginning]
+	// habits has the time from which a host's resets pass for its way of closing: after its first, and not soon after a timeout.
+	habits *lru.Cache[digest, time.Time]
 }
 
 type beginning struct {
@@ -101,6 +105,7 @@ func newUnheard() *unheard {
 	u := &unheard{running: map[digest][]*trail{}}
 	u.writes, _ = simplelru.NewLRU[digest, []*sending](maxUnheard, nil) // these fail only for a size below 1
 	u.latest, _ = simplelru.NewLRU[digest, beginning](maxUnheard/4, nil)
+	u.habits, _ = lru.New[digest, time.Time](maxHosts)
 	return u
 }
 

@@ -92,14 +92,30 @@ func TestAResendIsNotAppliedIfTheReplyCameJustAsItsLibraryGaveUp(t *testing.T) {
 	t.Parallel()
 	ring, begun, outcomes := gated()
 	addr := serve(t, ring)
-	c := login(t, addr).post(t, "INCR n")
-	<-begun
-	time.Sleep(slowReply + arrival/4)
-	close(outcomes)
-	_, err := c.Read(make([]byte, 1)) // the rest is still unread at the close
-	require.NoError(t, err)
-	c.giveUp(t)
-	require.Contains(t, login(t, addr).say("INCR n"), inDoubtReply)
+	for _, timeout := range []time.Duration{patience, slowReply + arrival/4} { // the second comes from a host that has reset before
+		c := login(t, addr).post(t, "INCR n")
+		<-begun
+		time.Sleep(timeout)
+		outcomes <- nil
+		_, err := c.Read(make([]byte, 1)) // the rest is still unread at the close
+		require.NoError(t, err)
+		c.giveUp(t)
+		again := login(t, addr)
+		require.NoError(t, again.SetDeadline(time.Now().Add(10*time.Second)))
+		require.Contains(t, again.say("INCR n"), inDoubtReply)
+	}
+}
+
+func TestALibraryThatEndsEveryConnectionWithAResetIsDoubtedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	ring := &distant{trip: 2 * patience}
+	addr := serve(t, ring)
+	for _, reply := range []string{":1", inDoubtReply, ":2", ":3", ":4"} {
+		c := login(t, addr)
+		require.NoError(t, c.Conn.(*net.TCPConn).SetLinger(0))
+		c.post(t, "INCR n").hears(t, reply)
+		c.giveUp(t)
+	}
 }
 
 func TestAResendRunsIfTheFirstChangedNothing(t *testing.T) {
@@ -119,10 +135,6 @@ func TestWritesThatAreMeantAgainAllApply(t *testing.T) {
 	t.Parallel()
 	for name, call := range map[string]func(*testing.T, caller){
 		"a connection for each": func(t *testing.T, c caller) { c.post(t, "INCR n").hears(t, ":") },
-		"ended by a reset": func(t *testing.T, c caller) {
-			require.NoError(t, c.Conn.(*net.TCPConn).SetLinger(0))
-			c.post(t, "INCR n").hears(t, ":")
-		},
 		"given up in a later call": func(t *testing.T, c caller) {
 			c.post(t, "INCR n").hears(t, ":")
 			c.post(t, "INCR other").giveUp(t)

@@ -16,7 +16,7 @@ import (
 const (
 	// glance is too short to be anyone's timeout for a ring. A caller that hangs up within it has only finished sending.
 	glance = 20 * time.Millisecond
-	// slowReply is how long one pipeline may take to arrive, and the shortest wait that makes a reset suspect.
+	// slowReply is how long one pipeline may take to arrive, and the shortest wait that makes a habitual reset suspect.
 	slowReply = 500 * time.Millisecond
 )
 
@@ -139,7 +139,9 @@ func (t *trail) judge(end error) {
 	if t.gaveUp = unheard || end == errNoMemory; t.gaveUp {
 		t.hungUp = time.Now().Add(-socket.sinceAck - glance)
 		t.stale = t.late && waited && len(t.writes) == 0
-		t.unheard.add(t.writes...)
+		if t.unheard.add(t.writes...); errors.Is(end, io.EOF) || end == nil {
+			t.unheard.habits.Add(hostOf(t.conn), time.Now().Add(resendWait))
+		}
 	}
 }
 
@@ -152,7 +154,9 @@ func (t *trail) missedReply(end error, socket socket) bool {
 		return socket.unacknowledged || gone(t.conn, end)
 	case errors.Is(end, syscall.ECONNRESET): // it closed with the reply unread, or it ends every connection so
 		at := t.writes[t.answered-1].answered
-		return at.Sub(t.began) >= slowReply && time.Since(at) < slowReply
+		from, known, _ := t.unheard.habits.PeekOrAdd(hostOf(t.conn), time.Now())
+		habit := known && t.began.After(from)
+		return (!habit || at.Sub(t.began) >= slowReply) && time.Since(at) < slowReply
 	}
 	return false
 }
