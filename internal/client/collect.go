@@ -199,7 +199,7 @@ func (c *collector) take(l *look, cohort *lineage.Proved, found []wire.OpResult)
 func (c *collector) note(l *look, history uint32, found []wire.OpResult) {
 	for j, i := range l.indexes {
 		last := &c.before[i]
-		s := seen{by: l, result: found[j], brief: l.ops[j].Amount == wire.WantVersion}
+		s := seen{by: l, result: found[j], brief: l.ops[j].Amount == wire.WantVersion && c.ops[i].Amount != wire.WantVersion}
 		if s.result.Kind != wire.KindAbsent {
 			s.stamp = stamp{history: history, version: s.result.Version}
 		} else if len(found) > len(l.indexes) {
