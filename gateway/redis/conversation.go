@@ -46,6 +46,7 @@ func (s *Server) converse(ctx context.Context, conn net.Conn) {
 	if c.greet(ctx) {
 		c.serve(ctx)
 	}
+	c.trail.abandon()
 	c.in, c.out, c.multi, c.watched = nil, nil, nil, nil // its unheard writes keep the rest
 }
 

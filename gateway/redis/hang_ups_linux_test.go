@@ -122,3 +122,22 @@ func TestAScriptThatHeardItsOnlyReplyCanBeRunAgain(t *testing.T) {
 	script.hears(t, ":1", "EOF")
 	require.Equal(t, ":2\r\n", login(t, addr).say("INCR n"))
 }
+
+func TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite(t *testing.T) {
+	t.Parallel()
+	ring, _, outcomes := gated()
+	server, told, pipeline := New(ring, "secret", time.Minute), make(chan struct{}), []string{"INCR n", "PING", "GET other"}
+	first, firstEnded := callThrough(t, server, func(conn *net.TCPConn) net.Conn { return slowToEnd{conn, told} })
+	pooled, _ := callThrough(t, server, directly)
+	first.post(t, pipeline...)
+	outcomes <- nil
+	first.hears(t, ":1", "+PONG")
+	first.giveUp(t)
+	pooled.post(t, pipeline...)
+	time.Sleep(arrival)
+	close(told)
+	close(outcomes)
+	pooled.hears(t, inDoubtReply, "+PONG", "$-1")
+	firstEnded()
+	require.EqualValues(t, 1, ring.Keys()["n"].Number)
+}

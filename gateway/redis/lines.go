@@ -8,8 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/callers"
+	core "github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -57,6 +60,9 @@ func lineOf(calls []call) []string {
 }
 
 func (s *session) runInLine(ctx context.Context, keys []string, calls []call) any {
+	if err := s.reach(ctx, keys); err != nil {
+		return err
+	}
 	due, _ := ctx.Deadline()
 	server, w := s.Server, &waiter{calls: calls, keys: keys, due: due, reply: make(chan any, 1)}
 	joined, isNew := s.lines.join(w)
@@ -78,6 +84,27 @@ func (s *session) runInLine(ctx context.Context, keys []string, calls []call) an
 		return errKeysKept
 	}
 	return <-w.reply
+}
+
+// reach tries each group of a transaction that has several, so that an arc which is out holds up and fails no line on sound keys.
+func (s *Server) reach(ctx context.Context, keys []string) error {
+	groups := map[string]string{}
+	for _, key := range keys {
+		groups[core.GroupOf(key)] = key
+	}
+	if len(groups) == 1 || len(keys) > ringcohort.MaxTxnKeys {
+		return nil
+	}
+	var tries errgroup.Group
+	for _, key := range groups {
+		tries.Go(func() error {
+			if _, err := s.client.Do(ctx, core.VersionOf(key)); errors.Is(err, ringcohort.ErrUnavailable) {
+				return err
+			}
+			return nil // the draft meets any other error
+		})
+	}
+	return tries.Wait()
 }
 
 // runTogether answers each waiter by the time that it is due.
@@ -117,7 +144,8 @@ func (s *Server) runTogether(ctx context.Context, waiters []*waiter) {
 			reply = reply[len(w.calls):]
 		}
 	case error:
-		if len(waiters) > 1 && !errors.Is(reply, ringcohort.ErrUnavailable) && !inDoubt(reply) { // nothing was changed, and some are to blame
+		differ := slices.ContainsFunc(waiters, func(w *waiter) bool { return !slices.Equal(w.keys, waiters[0].keys) })
+		if len(waiters) > 1 && (differ || !errors.Is(reply, ringcohort.ErrUnavailable)) && !inDoubt(reply) { // nothing was changed, and some are to blame
 			s.runTogether(ctx, waiters[:len(waiters)/2])
 			s.runTogether(ctx, waiters[len(waiters)/2:])
 			return

@@ -63,12 +63,12 @@ type sending struct {
 	// unapplied is set before ended is closed, if the write surely changed nothing.
 	unapplied bool
 	ended     chan struct{}
-	// answered belongs to its trail, and forgotten to unheard.
+	// listed and answered belong to its trail, and forgotten to unheard.
+	listed              bool
 	answered, forgotten time.Time
 }
 
 func (w *sending) end(reply any) {
-	w.from.unheard.ended(w)
 	_, failed := reply.(error)
 	w.unapplied = failed && !inDoubt(reply)
 	close(w.ended)
@@ -88,7 +88,7 @@ func (w *sending) mayHaveApplied(ctx context.Context) bool {
 type unheard struct {
 	mu     sync.Mutex
 	writes *simplelru.LRU[digest, []*sending]
-	// running has the connections on which each write is under way, oldest first.
+	// running has the connections whose unfinished pipelines have each write, oldest first.
 	running map[digest][]*trail
 	// latest has when each was last begun for a caller who was waiting.
 	latest *simplelru.LRU[digest, beginning]
@@ -118,7 +118,7 @@ func (u *unheard) begun(w *sending) {
 	u.latest.Add(w.digest, beginning{time.Now(), w.from.id})
 }
 
-func (u *unheard) ended(w *sending) {
+func (u *unheard) unlist(w *sending) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.running[w.digest] = slices.DeleteFunc(u.running[w.digest], func(t *trail) bool { return t == w.from }); len(u.running[w.digest]) == 0 {
@@ -199,6 +199,7 @@ func (s *session) once(ctx context.Context, d digest, run func() any) (reply any
 		}
 	}
 	if s.unheard.overtaken(d, &s.trail) {
+		s.trail.abandon() // or its next write could pass the resend
 		return errGaveUp
 	}
 	return run()

@@ -39,10 +39,12 @@ type trail struct {
 	// writes are in order, and the first so many have been answered.
 	writes   []*sending
 	answered int
+	// listed counts those of them that unheard has as running.
+	listed map[digest]int
 	// began is when the pipeline was read, and late whether it had lain unread.
 	began time.Time
 	late  bool
-	// gaveUp is whether the caller has hung up on the pipeline, and stale whether that was before any of it was read.
+	// gaveUp is whether the caller has hung up on the pipeline, and stale whether no more of it may be begun.
 	gaveUp, stale bool
 	// hungUp is the earliest that it may have, and servedOn when it was first sent a reply after that.
 	hungUp   time.Time
@@ -59,6 +61,7 @@ func (t *trail) arrived(together bool) {
 	} else if i := slices.IndexFunc(t.writes[:heard], func(w *sending) bool { return time.Since(w.answered) < slowReply }); i >= 0 {
 		heard = i
 	}
+	t.unlist(t.writes[:heard])
 	clear(t.writes[:heard])
 	t.writes, t.answered = t.writes[heard:], t.answered-heard
 }
@@ -85,9 +88,35 @@ func (t *trail) begin(d digest) *sending {
 		t.unheard.add(w)
 	} else {
 		t.writes = append(t.writes, w)
+		if t.listed == nil {
+			t.listed = map[digest]int{}
+		}
+		w.listed = true
+		t.listed[d]++
 		t.unheard.begun(w)
 	}
 	return w
+}
+
+func (t *trail) unlist(writes []*sending) {
+	for _, w := range writes {
+		if !w.listed {
+			continue
+		}
+		w.listed = false
+		if t.listed[w.digest]--; t.listed[w.digest] == 0 {
+			delete(t.listed, w.digest)
+			t.unheard.unlist(w)
+		}
+	}
+}
+
+// abandon has no more of the connection's commands begun.
+func (t *trail) abandon() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stale = true
+	t.unlist(t.writes)
 }
 
 func (t *trail) gaveUpSince() (_ time.Time, gaveUp bool) {
@@ -96,11 +125,17 @@ func (t *trail) gaveUpSince() (_ time.Time, gaveUp bool) {
 	return t.hungUp, t.gaveUp
 }
 
-// noticeHangUp is ended, for another connection's goroutine. It waits for no caller.
+// noticeHangUp is ended, for another connection's goroutine. It does not wait long for a caller who is slow to take its replies.
 func (t *trail) noticeHangUp() {
-	if socketOf(t.conn).closed && t.replying.TryLock() {
-		defer t.replying.Unlock()
-		t.judge(nil)
+	if !socketOf(t.conn).closed {
+		return
+	}
+	for due := time.Now().Add(slowReply); time.Now().Before(due); time.Sleep(time.Millisecond) {
+		if t.replying.TryLock() {
+			t.judge(nil)
+			t.replying.Unlock()
+			return
+		}
 	}
 }
 
@@ -111,6 +146,9 @@ func (t *trail) answer(replies int, send func() error) error {
 	t.mu.Lock()
 	for t.unanswered -= replies; t.answered < len(t.writes); t.answered++ {
 		t.writes[t.answered].answered = time.Now()
+	}
+	if t.unanswered == 0 {
+		t.unlist(t.writes)
 	}
 	if t.gaveUp && t.servedOn.IsZero() {
 		t.servedOn = time.Now()
@@ -138,6 +176,7 @@ func (t *trail) judge(end error) {
 	unheard := (waited || time.Since(t.began) >= glance) && (t.unanswered > 0 || t.unsent != nil || t.missedReply(end, socket))
 	if t.gaveUp = unheard || end == errNoMemory; t.gaveUp {
 		t.hungUp = time.Now().Add(-socket.sinceAck - glance)
+		defer t.unlist(t.writes) // once they can be found
 		t.stale = t.late && waited && len(t.writes) == 0
 		if t.unheard.add(t.writes...); errors.Is(end, io.EOF) || end == nil {
 			t.unheard.habits.Add(hostOf(t.conn), time.Now().Add(resendWait))

@@ -8,4 +8,4 @@
 
 **Test.** `TestScriptsThatShareOnlyAHotKeyDoNotDefeatEachOther`.
 
-**Cost.** Scripts that only read a common key share a line too, since `KEYS` does not say which are written. They then share an arc's outage, and pass at most 127 for each read and commit.
+**Cost.** Scripts that only read a common key share a line too, since `KEYS` does not say which are written. They then pass at most 127 for each read and commit. At first they also [shared an outage](TE4-a-line-spread-an-outage.md).
