@@ -240,3 +240,6 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The new libraries and protocols, against their documents](review-of-libraries.md)
 - [Review of the release](review-of-the-release.md)
 - [Measuring where the time goes](where-the-time-goes.md)
+- [One beat](one-beat.md)
+- [Timer slack](timer-slack.md)
+- [Compressed blocks for standbys](compressed-blocks.md)

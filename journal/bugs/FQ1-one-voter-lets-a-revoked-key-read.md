@@ -10,6 +10,6 @@
 
 **Why it counts.** The manual promises `denied` only once the key meets a peer that knows, and this client meets none. But a super-majority that knows lets the read through, and `revoke` does not name this arc among those that may still obey the key.
 
-**To try.** A read could carry its card to the voters that sign it. That changes the protocol, and does nothing against a holder that lies, which has the sealed records anyway. No fix was attempted.
+**To try.** A round could name its gatherer's checkpoints by their fingerprint, and a voter with others ask for the readers' cards before it signs. More than f objections must then drop that reader alone, or it would spoil everybody's rounds. That changes the protocol, and does nothing against a holder that lies, which has the sealed records anyway. No fix was attempted.
 
 **Tests.** `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` is marked, and has no liar. In its control, `TestARevocationDuringACutBindsEveryArcOnceItHeals`, the same voter takes the revocation and the read fails.
