@@ -18,6 +18,11 @@ Copies yielded only after a write had waited half a term's timeout, and then to 
 | At full speed | 98.95% | 795 | infinite | 538 |
 | Trickling | 100% | 287 | 390 | 63 |
 | Trickling, with `--narrow` | 100% | 289 | 409 | 103 |
+| Seed 3, with one beat: calm | 100% | 302 | 388 | 0 |
+| Seed 3, trickling | 100% | 303 | 413 | 81 |
+
+Each was run once, and full speed only on seed 2. In the refill's first minute seed 3's p99 was 446.
+R1662's test has a calm p99 of 246 ms. With the trickle taken out it is 827, and with it under 270.
 
 ## The options
 
@@ -41,7 +46,7 @@ Copies yielded only after a write had waited half a term's timeout, and then to 
 
 ## Costs
 
-- A standby of 4 GB takes about half an hour from 19 busy holders, and 2.2 hours from 4. A second storm meanwhile finds fewer standbys.
+- A standby of 4 GB takes about half an hour from 19 busy holders, and 2.2 hours from 4. A second storm meanwhile finds fewer standbys, and heavy churn can use them up ([CP3](bugs/CP3-the-last-standbys-refill-no-faster.md)).
 - A nearer newcomer to an arc of over 256 MiB more often stands by until the next churn ([R170](bugs/R170-slow-newcomer-has-no-vote.md)).
 - The first writes after an idle minute meet copies at full speed, for the few seconds that pieces are already queued. Reads alone do not slow a copy.
 - An urgent copy no longer yields to slowing writes at all, except in its scan. It still has the lowest priority on the line.

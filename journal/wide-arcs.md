@@ -22,7 +22,16 @@ The size that splits an arc follows `arc_peers`, so that a ring which exists kee
 | Copied for a 30% cut, on three seeds, GB | 2.1, 3.1, 8.4 | 0 |
 | Settled after losing 20% in a minute; 30%, s | over 184; 189 | 35; 36 |
 
-They store 23% more and send 8% more. Alone they do not help the refill, which [trickles](trickle.md) for that.
+| Simulated, with wide arcs and trickling | Seeds | Result |
+|---|---|---|
+| `cut-13` | 1, 2 | nothing copied, and every servable request answered |
+| `lose20-13 --peers 160 --load 0.1` | 2, 3 | settled in 36 and 34 s |
+| `lose30-13`, likewise | 2, 3 | 49 and 44 s |
+| `target --peers 1280 --load 0.02`, before the beat | 1 | 32 arcs and no split. Settled in 34, 28 and 37 s, and broke no promise. `seated_copies` is undecided: the cut seated two peers that were still copying |
+
+That load says nothing of whether coordinators have room at the peak. On 2,560 real peers at the peak, a median arc's coordinator sent 2.4 to 3.2 MB/s, where a cable line carries 3.75.
+
+13 standbys store 23% more and send 8% more. Alone they do not help the refill, which [trickles](trickle.md) for that.
 
 ## Splitting for room
 
@@ -43,3 +52,12 @@ A large arc's halves must first be counted, by the coordinator. It is the likeli
 The lab used to put declared data in an arc's lower half, where it split nothing. Each half now gets half, and a scenario is founded at the depth that these rules would have reached.
 One trial founded 60 peers on an arc that only 12 had room for, with the rest offering nothing. It split twice, but phones kept seats beyond their budgets: a lab's founder that has never held an arc
 does not ask whether arcs have become smaller. Real founders offer everything, and `TestAnArcSplitsBeforeItOutgrowsItsPeers` grows the data as a ring does.
+
+`phones` is founded with narrow arcs by these rules. At `--load 0.05` it answered every write and settled in 47 s, but [ran short of standbys](bugs/CP3-the-last-standbys-refill-no-faster.md).
+
+### A whole ring at once
+
+The first run on 2,560 real peers capped every budget by a real disk with 8 GB free, though peers had been founded on three arcs of 4 GB. Every arc split for room within seconds of the others,
+most of them twice, and 16% of requests were answered. Voters were out of room, so their successors' copies were urgent: 38 GB, none of it trickling.
+The lab was at fault, but it shows two gaps, neither mended. Nothing spreads splits over time, though arcs of even size reach any limit together. And a voter that is out of room
+still votes, yet its successor's copy is as urgent as a dead voter's.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -33,4 +34,25 @@ func TestCopiesRaiseTheWriteP99ByATenthAtMost(t *testing.T) {
 	copying := p99()
 	require.True(t, newcomer.Holding(0).Copying, "set-up")
 	require.LessOrEqual(t, copying, calm*11/10, "with no copy it was %v", calm)
+}
+
+func TestAnArcThatHasLostEveryStandbySoonHasOneAgain(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "CP3", "it has no standby") {
+		return
+	}
+	w := newHonestRing(t, simring.Config{
+		Peers:    slices.Repeat([]simring.PeerConfig{{Link: homeLink(50)}}, 24),
+		Settings: wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 1000}, DeclaredBytes: 300e6,
+	})
+	require.NoError(t, w.app.Put("k", "v"), "set-up")
+	lost := w.Standbys(0)
+	for _, p := range lost {
+		p.PowerOff()
+	}
+	// They are waited for for three minutes, and the lines then need one.
+	for end := w.Elapsed() + 6*time.Minute; !slices.ContainsFunc(w.Standbys(0), (*simring.Peer).Up); w.Run(10 * time.Second) {
+		require.NoError(t, w.app.Put("k", "v"), "set-up")
+		require.Less(t, w.Elapsed(), end, "it has no standby")
+	}
 }
