@@ -123,6 +123,24 @@ func TestAScriptThatHeardItsOnlyReplyCanBeRunAgain(t *testing.T) {
 	require.Equal(t, ":2\r\n", login(t, addr).say("INCR n"))
 }
 
+func TestAResendThatIsReadBeforeACloseWhichCrossedTheReplyIsNotApplied(t *testing.T) {
+	t.Parallel()
+	ring, begun, resume := stalledOnce()
+	server, told := New(ring, "secret", time.Minute), make(chan struct{})
+	first, firstEnded := callThrough(t, server, func(conn *net.TCPConn) net.Conn { return slowToEnd{conn, told} })
+	pooled, _ := callThrough(t, server, directly)
+	first.post(t, "INCR n")
+	<-begun
+	first.giveUp(t)
+	close(resume)
+	require.Eventually(t, func() bool { return ring.Keys()["n"].Found }, time.Minute, time.Millisecond)
+	time.Sleep(glance)
+	reply := pooled.say("INCR n")
+	close(told)
+	firstEnded()
+	require.Contains(t, reply, inDoubtReply)
+}
+
 func TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite(t *testing.T) {
 	t.Parallel()
 	ring, _, outcomes := gated()

@@ -88,7 +88,7 @@ func (w *sending) mayHaveApplied(ctx context.Context) bool {
 type unheard struct {
 	mu     sync.Mutex
 	writes *simplelru.LRU[digest, []*sending]
-	// running has the connections whose unfinished pipelines have each write, oldest first.
+	// running has the connections whose last pipelines have each write and may yet go unheard, oldest first.
 	running map[digest][]*trail
 	// latest has when each was last begun for a caller who was waiting.
 	latest *simplelru.LRU[digest, beginning]

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -17,7 +18,12 @@ func socketOf(conn net.Conn) (s socket) {
 		_ = raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				s.sinceData, s.sinceAck = time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Last_ack_recv)*time.Millisecond
-				s.unacknowledged, s.closed = info.Unacked > 0, info.State != unix.BPF_TCP_ESTABLISHED
+				switch s.unacknowledged = info.Unacked > 0; info.State {
+				case unix.BPF_TCP_CLOSE_WAIT:
+					s.end = io.EOF
+				case unix.BPF_TCP_CLOSE:
+					s.end = syscall.ECONNRESET
+				}
 			}
 		})
 	}

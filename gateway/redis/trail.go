@@ -31,6 +31,8 @@ type trail struct {
 	// replying keeps a hang-up from being judged while replies are being sent. unsent is why they could not be.
 	replying sync.Mutex
 	unsent   error
+	// judged, which replying guards too, makes the reader's verdict final. The gateway's own close would later look like a reset.
+	judged bool
 	// listens is set once a caller that seemed to have given up has taken all of its replies.
 	listens atomic.Bool
 
@@ -127,12 +129,18 @@ func (t *trail) gaveUpSince() (_ time.Time, gaveUp bool) {
 
 // noticeHangUp is ended, for another connection's goroutine. It does not wait long for a caller who is slow to take its replies.
 func (t *trail) noticeHangUp() {
-	if !socketOf(t.conn).closed {
+	end := socketOf(t.conn).end
+	if end == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.unanswered == 0 && t.answered > 0 && time.Since(t.writes[t.answered-1].answered) > slowReply { // it has heard, and idles
+			t.unlist(t.writes)
+		}
 		return
 	}
 	for due := time.Now().Add(slowReply); time.Now().Before(due); time.Sleep(time.Millisecond) {
 		if t.replying.TryLock() {
-			t.judge(nil)
+			t.judge(end)
 			t.replying.Unlock()
 			return
 		}
@@ -147,9 +155,6 @@ func (t *trail) answer(replies int, send func() error) error {
 	for t.unanswered -= replies; t.answered < len(t.writes); t.answered++ {
 		t.writes[t.answered].answered = time.Now()
 	}
-	if t.unanswered == 0 {
-		t.unlist(t.writes)
-	}
 	if t.gaveUp && t.servedOn.IsZero() {
 		t.servedOn = time.Now()
 	}
@@ -163,12 +168,13 @@ func (t *trail) ended(end error) {
 	t.replying.Lock()
 	defer t.replying.Unlock()
 	t.judge(end)
+	t.judged = true
 }
 
 func (t *trail) judge(end error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.gaveUp {
+	if t.gaveUp || t.judged {
 		return
 	}
 	socket := socketOf(t.conn)
@@ -178,7 +184,7 @@ func (t *trail) judge(end error) {
 		t.hungUp = time.Now().Add(-socket.sinceAck - glance)
 		defer t.unlist(t.writes) // once they can be found
 		t.stale = t.late && waited && len(t.writes) == 0
-		if t.unheard.add(t.writes...); errors.Is(end, io.EOF) || end == nil {
+		if t.unheard.add(t.writes...); errors.Is(end, io.EOF) {
 			t.unheard.habits.Add(hostOf(t.conn), time.Now().Add(resendWait))
 		}
 	}
@@ -219,6 +225,8 @@ func (t *trail) finish(end error) {
 // socket is what the kernel knows of a connection. It is zero where that cannot be asked.
 type socket struct {
 	// sinceData and sinceAck are the ages of the caller's last data, and of its last packet of any kind.
-	sinceData, sinceAck    time.Duration
-	unacknowledged, closed bool
+	sinceData, sinceAck time.Duration
+	unacknowledged      bool
+	// end is what a read will give once the rest has been read, or nil while the caller may send more.
+	end error
 }
