@@ -4,7 +4,7 @@ Tested on real processes, at several commits from 9e655344 on, beside version 0.
 
 ## Finds
 
-All came from reading the code. Each repeated. None is in the ring itself.
+All came from reading the code. Each repeated. None is in the ring itself. All are fixed, and each script passed once at 396c8807.
 
 | Id | What happened | How often | Control |
 |---|---|---|---|
@@ -31,10 +31,12 @@ and every balance, history, counter and ttl at the end. With `--plant` it spoils
 | 7 | 9 | 30 | three never came, all at once | `recover --all` |
 | 7 | 9 | 30 | all lost their witnesses, as in a reboot, and one never came | `--accept-outage`, faults |
 | 19 | 21 | 30 | two peers 40 s late | faults |
+| 4 | 4 + 4 | 30 | joins; at 139af65c | faults |
+| 7 | 9 | 50 | no stop; at 139af65c | faults |
 | 1 | 24 + 1 | 4 | no stop: a new ring with 275 MB, on peers of 650 MB | `raise`, and a split for room |
 
-Most stops were kills, and many first starts of the new release were killed too. The faults were 34 kills, pauses, cuts and wipes, each with a coordinator among its victims.
-That is 20,315 transfers, 3,919 payments, 10,432 adds and 14,087 answered reads, with nothing wrong.
+Most stops were kills, and many first starts of the new release were killed too. The faults were 57 kills, pauses, cuts and wipes, each with a coordinator among its victims.
+That is 23,208 transfers, 4,607 payments, 12,295 adds and 16,451 answered reads, with nothing wrong.
 One more run failed by its own fault: it gave its resends up before the recovery had ended. Another, with four voters and 290 MB, was ended for lack of disk.
 
 By hand: an export, a device and a member's file of 0.5 work on this release. The old release refuses an opened home and leaves it whole. `raise` refuses lower and impossible numbers.
@@ -49,4 +51,4 @@ No way was found to break these.
 ## Not tried
 
 Liars of any kind. Wrong clocks, power cuts, lost packets, phones and pages. Rings before 0.5. A trickle's rate, or a copy that takes minutes. A probe during a cut, by an idle client. `raise` with several stewards.
-The runs did not count how many transfers went by a word: the busy account had over 16 a second in most.
+The runs did not count how many transfers went by a word. That takes 16 a second on the busy account, and the slower runs averaged less.
