@@ -76,4 +76,4 @@ A round there is shorter than the least gap, or has a crowd, so the beat should 
 | The beat | 3,355; 2,095; 1,683 | 548; 523 | 11,221; 8,071 |
 | And [timer slack](timer-slack.md) | 1,477; 2,095 | 309; 357 | 12,020; 10,031 |
 
-The last row's transfers are below all the others, and should be timed again on a quiet machine.
+The last row's transfers are below all the others, and should be timed again on a quiet machine. In one more run the three builds shared those cores at once, with 512 in flight, and saved 249, 271 and 316 puts a second. Its transfers were cut short.
