@@ -69,3 +69,12 @@ func TestOnlyWhoMayWriteAKeyMayWithdrawThere(t *testing.T) {
 	a.Commit(txn.Unsigned(wire.StepProbe, withdrawal))
 	a.expect(wire.VerdictCommitted, request)
 }
+
+// Its client holds back every request on the write's keys until then, so refusing it would prolong an overload.
+func TestAWithdrawalIsNotRefusedAsBacklog(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	pool, request := txn.NewPool(), a.request(put(x, "v"))
+	require.NoError(t, pool.Add(a.Vote(request), 0))
+	require.True(t, pool.Backlogged(wire.ID{}, new(a.Vote(a.request(put(x, "w")))), time.Minute))
+	require.False(t, pool.Backlogged(wire.ID{}, new(a.Vote(txn.Withdrawal(request.App, request.ID, x, 1, request.Deadline))), time.Minute))
+}
