@@ -19,6 +19,7 @@ Why the waits stay long between pauses was not traced.
 
 **What failed.** Allowing transfers a third of the timeout, like other writes, leaves 17% failed in the test.
 Refusing nothing leaves 2%, but those have an unknown outcome, and the refusals are what keeps a flood from other apps.
+The sixth now applies only after a voter has refused work, which [helps, but does not end it](../slow-busy-accounts.md).
 
 **The rest of that run** was not made again, so it may have other causes too. Its late arcs had the look of [J38](J38-pauses-break-settles.md), and its failures in the cut may be [J39](J39-a-cut-locks-reachable-keys.md) and [R1050](R1050-a-cuts-backlog.md). Its seven late refusals are untraced.
 

@@ -46,7 +46,7 @@ func TestContendedWritesCommitThoughNobodyTellsOfDeadlocks(t *testing.T) {
 
 func TestAuditsFailNoPayment(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J47", "is overloaded or stalled") {
+	if openbug.Fails(t, "J47", "kept the keys busy until the timeout") {
 		return
 	}
 	requireNoFailure(t, func(s *shop, x, y string) *stream {
