@@ -48,15 +48,16 @@ func isAudit(t *wire.Txn) bool { return len(t.Checks) == 0 && !txn.Writes(t) }
 type busyKeys map[ring.Position]busyKey
 
 type busyKey struct {
-	load  uint32
-	until time.Duration
+	load    uint32
+	crowded bool
+	until   time.Duration
 }
 
 func (b busyKeys) note(word *wire.Postponed, now time.Duration) {
 	if len(b) >= maxNotes {
 		clear(b)
 	}
-	b[word.At] = busyKey{word.Load, now + busyFor}
+	b[word.At] = busyKey{word.Load, word.Crowded, now + busyFor}
 }
 
 func (b busyKeys) loadAt(p ring.Position, now time.Duration) uint32 {

@@ -69,3 +69,38 @@ func TestAGateTakesAShortcutOnlyWhereNoWordWillCome(t *testing.T) {
 	require.Equal(t, 0, released(1, add(x, -1), add(busy, 1)))
 	require.Equal(t, 1, released(2, add(txn.RecordName(x.Group, txn.RecordFunds, 0), -1), add(busy, 1)))
 }
+
+// A vote that came sooner could be relayed past the gate, and take an intent.
+func TestAClientThatKnowsABusyKeySendsItsArcOnlyTheWord(t *testing.T) {
+	w := newWorld(t, 1)
+	x, busy, d := w.NameIn(w.arcs[0].Arc.Arc, 0), w.NameIn(w.arcs[1].Arc.Arc, 0), w.newDriver()
+	w.makeBusy(busy)
+	require.Equal(t, Committed, w.await(d, txntest.ID(1), 5*time.Second, add(x, -1), add(busy, 1)).Code)
+	require.NotNil(t, w.sentBack)
+	w.sentBack = nil
+	require.Equal(t, Committed, w.await(d, txntest.ID(2), 5*time.Second, add(x, -1), add(busy, 1)).Code)
+	require.Nil(t, w.sentBack)
+	require.True(t, hasWord(w.arcs[1].seen[len(w.arcs[1].seen)-1]))
+}
+
+func TestWordsAloneKeepAKeyBusyAndAResendOffIt(t *testing.T) {
+	w := newWorld(t, 1)
+	last, from := w.arcs[1], host.Sender{Grant: &w.Grant}
+	x, busy := w.NameIn(w.arcs[0].Arc.Arc, 0), w.NameIn(last.Arc.Arc, 0)
+	request := func(id int) wire.Txn {
+		return wire.Txn{App: w.Grant.Card.App, ID: txntest.ID(id), Ops: []wire.Op{add(x, -1), add(busy, 1)}}
+	}
+	passes := func(signed wire.Signed, insists bool) bool {
+		return len(last.gate.Sort(from, last.Arc.Arc, &wire.Submit{Insists: insists, Entries: []wire.Entry{{Step: wire.StepVote, Signed: signed}}}).Entries) > 0
+	}
+	for id := range 100 {
+		require.True(t, passes(txn.Vouch(w.Trust, w.Signer, &w.Grant, request(id), last.Arc.Arc), false))
+	}
+	plain := w.Vote(request(100)).Signed
+	for range 2 {
+		w.sentBack = nil
+		require.False(t, passes(plain, false))
+		require.True(t, w.sentBack.Requests[0].Crowded)
+	}
+	require.True(t, passes(plain, true))
+}

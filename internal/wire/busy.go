@@ -13,6 +13,8 @@ type Postponed struct {
 	At   ring.Position
 	// Load is how much the intent would be in the way, in reads a second.
 	Load uint32
+	// Crowded is whether the key is to take no intent at all, so that a vote need not come before the others' yeses.
+	Crowded bool
 }
 
 // AskLast is a coordinator's unproved word that it has dropped some votes, and wants them again

@@ -19,15 +19,11 @@ func (z *AskLast) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 	for za0001 := range z.Requests {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Requests[za0001].Body.MarshalMsg(o)
+		o, err = z.Requests[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0001, "Body")
+			err = msgp.WrapError(err, "Requests", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, uint64(z.Requests[za0001].At))
-		o = msgp.AppendUint32(o, z.Requests[za0001].Load)
 	}
 	return
 }
@@ -60,33 +56,9 @@ func (z *AskLast) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Requests = make([]Postponed, zb0002)
 	}
 	for za0001 := range z.Requests {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Requests[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Requests", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		bts, err = z.Requests[za0001].Body.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0001, "Body")
-			return
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Requests", za0001, "At")
-				return
-			}
-			z.Requests[za0001].At = ring.Position(zb0004)
-		}
-		z.Requests[za0001].Load, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0001, "Load")
 			return
 		}
 	}
@@ -98,7 +70,7 @@ func (z *AskLast) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *AskLast) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Requests {
-		s += 1 + z.Requests[za0001].Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+		s += z.Requests[za0001].Msgsize()
 	}
 	return
 }
@@ -106,8 +78,8 @@ func (z *AskLast) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Body.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Body")
@@ -115,6 +87,7 @@ func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.At))
 	o = msgp.AppendUint32(o, z.Load)
+	o = msgp.AppendBool(o, z.Crowded)
 	return
 }
 
@@ -126,8 +99,8 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Body.UnmarshalMsg(bts)
@@ -149,12 +122,17 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Load")
 		return
 	}
+	z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowded")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Postponed) Msgsize() (s int) {
-	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -54,5 +55,27 @@ func TestAWriteIsHeldWhileANewCoordinatorCatchesUp(t *testing.T) {
 	require.Less(t, r.Elapsed(), ends, "set-up")
 	require.Zero(t, got.Version, "set-up: the last write is held")
 	_, err = held.Wait()
+	require.NoError(t, err)
+}
+
+// While its coordinator is silent, clients turn to other voters, whose entries it must take.
+func TestAHotAccountIsNotFrozenThoughItsCoordinatorPausesAsAnotherArcDies(t *testing.T) {
+	s := newShop(t, 8, simring.Servers(48))
+	arcs := ring.Divide(3)
+	hot, living, dead := s.keyIn(arcs[0]), s.keyIn(arcs[1]), s.keyIn(arcs[4])
+	trade := func(length time.Duration) {
+		for end := s.Elapsed() + length; s.Elapsed() < end; s.Run(40 * time.Millisecond) {
+			other := []string{living, dead}[s.Rand().IntN(2)]
+			s.app.Go(client.Txn{Ops: []client.Op{addTo(hot), addTo(other)}})
+		}
+	}
+	trade(5 * time.Second)
+	s.Partition(simring.Hosts(s.Voters(arcs[4].Start)[:4]...)...)
+	coordinator := s.Coordinator(arcs[0].Start)
+	coordinator.Freeze()
+	trade(time.Second)
+	coordinator.Thaw()
+	trade(2 * time.Second)
+	_, err := s.NewApp("shop").Get(hot)
 	require.NoError(t, err)
 }
