@@ -97,12 +97,31 @@ func TestStoredCheckpointsLoadAgain(t *testing.T) {
 	}
 }
 
-// Ada revokes a device while Cy replaces her. Some hear of one first, and some of the other.
+// Digests order two checkpoints of one serial, and this seed's suit.
 func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
+	revokeWhileReplaced(t, 1, false)
+}
+
+func TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess(t *testing.T) {
+	if openbug.Fails(t, "RV1", "a client that has only the revocation") {
+		return
+	}
+	for seed := range uint64(32) {
+		revokeWhileReplaced(t, seed, true)
+	}
+}
+
+// Ada revokes a device while Cy replaces her. Some hear of one first, and some of the other. Version 0.3 listed no change of council.
+func revokeWhileReplaced(t *testing.T, seed uint64, listed bool) {
 	for _, serials := range [][2]uint64{{1, 1}, {1, 2}, {2, 1}} {
-		r, charter := foundCouncilRing(1)
+		r, charter := foundCouncilRing(seed)
 		ada, cy := charter.Charter.Council.Stewards[0], charter.Charter.Council.Stewards[2]
 		revocation, change := charter.Charter, r.replacing(&charter.Charter, 0)
+		if listed {
+			council := change.Council
+			change.Council = charter.Charter.Council
+			ChangeCouncil(&change, council)
+		}
 		revocation.Serial, change.Serial, revocation.Revoked = serials[0], serials[1], []wire.Key{{7}}
 		early, err := NewTrust(Ed25519, charter, r.sign(revocation, ada))
 		require.NoError(t, err)
@@ -123,7 +142,7 @@ func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
 		next := *late.Charter()
 		next.Serial++
 		require.NoError(t, late.Adopt(new(r.sign(next, change.Council.Stewards[0]))))
-		require.NoError(t, client.AdoptAll(late.Since(client.Charter().Serial)))
+		require.NoError(t, client.AdoptAll(late.Since(client.Charter().Serial)), "a client that has only the revocation, on seed %d", seed)
 		require.Equal(t, late.Fingerprint(), client.Fingerprint(), serials)
 	}
 }

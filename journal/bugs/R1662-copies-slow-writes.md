@@ -9,6 +9,6 @@ In `refill-short`, seed 4502, it is 451 ms when calm and 617 after the storm, wh
 
 **Cause.** Not traced. A copy keeps a queue of 20 to 35 ms in each holder's uplink, and probes for more. It yields only once a write has waited half of a term's timeout, and then to 1 MiB/s, which is most of such a line.
 
-**Fix.** Copies that no seat waits for [trickle](../trickle.md). One that a seat waits for still fills the uplinks and slows writes, by choice.
+**Fix.** Copies that no seat waits for [trickle](../trickle.md). One that a seat waits for still fills the uplinks and slows writes, which is open as [RV2](RV2-a-seats-copy-slows-writes.md).
 
 **Test.** `TestCopiesRaiseTheWriteP99ByATenthAtMost`. Its seven founders had 19 seats, so its newcomers were copying for empty ones. It now has seven seats.

@@ -14,9 +14,21 @@ import (
 
 func TestCopiesRaiseTheWriteP99ByATenthAtMost(t *testing.T) {
 	t.Parallel()
+	requireCheapCopies(t, wire.Settings{Voters: 7, Standbys: 7, ArcPeers: 1000})
+}
+
+func TestCopiesForEmptySeatsRaiseTheWriteP99ByATenthAtMost(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "RV2", "with no copy it was") {
+		return
+	}
+	requireCheapCopies(t, unsplit)
+}
+
+// requireCheapCopies has seven founders serve two newcomers.
+func requireCheapCopies(t *testing.T, settings wire.Settings) {
 	home := simring.PeerConfig{Link: homeLink(50)}
-	everySeatFilled := wire.Settings{Voters: 7, Standbys: 7, ArcPeers: 1000}
-	w := newHonestRing(t, simring.Config{Peers: slices.Repeat([]simring.PeerConfig{home}, 7), Settings: everySeatFilled, DeclaredBytes: 1e9})
+	w := newHonestRing(t, simring.Config{Peers: slices.Repeat([]simring.PeerConfig{home}, 7), Settings: settings, DeclaredBytes: 1e9})
 	p99 := func() time.Duration {
 		w.Run(10 * time.Second)
 		waits := make([]time.Duration, 100)

@@ -31,6 +31,7 @@ func TestWritesThatWaitForACopyDoNotSlowIt(t *testing.T) {
 	w := newTrialOn(t, sim.Link{RTT: 80 * time.Millisecond, DownBytesPerSecond: 1e6 / 8}, 0)
 	w.storm(4)
 	w.Run(50 * time.Second)
+	require.NoError(t, w.app.Put("k", "last"), "set-up: the holders are not idle")
 	w.secondStorm()
 	require.Error(t, w.app.Put("k", "waits"))
 	first := w.newcomers()[0]
