@@ -28,6 +28,7 @@ The first version passed the runs below, and a tester still found two ways to ap
 On loopback a reset comes back at once, and each library here has one call under way and pauses before it resends.
 A reset at first counted only after 0.5 s. One of three later runs then applied 2 writes twice, and a run with 55 pauses near a timeout of 300 ms applied 7: the reply had come in the 2 to 10 ms before the close.
 Trusting a host's resets from its first one until its next plain timeout still let 3 through in three such runs, since callers time out together.
+Later sets of three or four such runs each had one with 2. Those that were traced were [resends read before a close that crossed the reply](bugs/TE6-an-answered-write-was-resent-before-the-close-was-read.md). Since that fix, two such runs and one of all the libraries have had none, which is too few to rule out a race so rare.
 
 ## Runs
 
@@ -43,7 +44,7 @@ Trusting a host's resets from its first one until its next plain timeout still l
 | go-redis's `MULTI`, node-redis, phpredis, Predis, Redis::Fast, lua-redis, hiredis, redigo, rueidis, which did not resend | 0 | 0 | 104 to 151 | 115 to 161 |
 | Redis.pm, which did not either | 0 | 0 | 1,771 | 1,761 |
 
-That is one run of each build. None swallowed a write. With their defaults, redis-rb and go-redis applied one twice each.
+That is one run of each build, the second with the first version of the rule. None swallowed a write. With their defaults, redis-rb and go-redis applied one twice each.
 redis-rb 5 and 6, which the report was about, were not to be had; 4.8 with their timeout of 1 s stood in. No Java or .NET library was run.
 
 **Cost.** A library that does not resend can get one more error after a timeout, if its app's next write has the same words. So can an app that is restarted within a minute of dying in mid-write. Each pipeline costs one more system call.
