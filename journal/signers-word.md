@@ -34,7 +34,7 @@ A knee is the last step at which 99% end in 1.5 s. Bytes are those of all the ar
 | A transfer's kB at 150 a second: no fibre; median | 95 to 121, in overload; 88 | 34 to 40; 40 |
 | Signatures that each voter checks for it, but for cards | 14 | 1 |
 
-With the beat and compressed blocks too, seed 11 has 99.8 to 100% in time, at 730 / 910 and 32 kB.
+With the beat, compressed blocks and [no first ask](slow-busy-accounts.md) too, all nine steps have 100% in time, at worst 738 / 941, and 28 to 32 kB.
 
 | Transfers' waits, on seeds 11, 12 and 13 | Before | With the word |
 |---|---|---|
