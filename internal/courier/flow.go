@@ -66,8 +66,11 @@ func (f *flow) waitPerByte(e *Errand) time.Duration {
 func (f *flow) crawls(e *Errand) bool { return f.perByte != 0 && f.waitPerByte(e) > 4*waitPerByte }
 
 func (r *route) wait(e *Errand, now time.Duration) {
-	size := time.Duration(e.size())
-	wait := r.courier.backOff(min(r.patience(e.kind), e.mostPatience()), e.round) + max(min(size*r.flows[e.kind].waitPerByte(e), longestSending), size*spreadPerByte)
+	size, round := time.Duration(e.size()), e.round
+	if r.courier.client && e.kind == kindRead && r.out { // it may be the probe that a client's refusals wait for
+		round = min(round, eagerRounds)
+	}
+	wait := r.courier.backOff(min(r.patience(e.kind), e.mostPatience()), round) + max(min(size*r.flows[e.kind].waitPerByte(e), longestSending), size*spreadPerByte)
 	e.due = now + wait
 	r.alarm.Within(wait)
 }
