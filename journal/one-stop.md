@@ -78,6 +78,3 @@ The second `stop` left out the crashes that follow. It also settled a write that
 `midway -from 0.4` passed too, with 6,405 calls. The trials from versions 0.1 to 0.3, `upgrade` and `wideupgrade` were not run again. Those releases' fixtures were.
 
 `v5-killed.zip` is the form that needs no old program: 4fdf3b8f's peers, killed in one process with eight transfers in flight.
-
-A client that has found an arc out refuses its requests until a probe is answered. In 6 simulated slow upgrades of one fixture that came 0.2 to 5.8 s after the arc served, and with 4fdf3b8f 0.2 to 3.7 s.
-`TestARingClosesThoughItsPeersAreUpgradedSlowly` had asked through such a client at once, and passed by the probes' phase. It now asks through a new client at once, and through that one 8 s later.

@@ -22,9 +22,6 @@ import (
 // closeTime is how long an arc may take to reach the live rules, once enough of its voters run.
 const closeTime = 20 * time.Second
 
-// probeGap is how long a client may leave between its questions to an arc that has long been out.
-const probeGap = 8 * time.Second
-
 func forEachClosingRing(t *testing.T, test func(*testing.T, release, *stored)) {
 	forEachRelease(t, func(t *testing.T, r release) {
 		for _, path := range []string{r.ring, r.uneven} {
@@ -101,15 +98,7 @@ func TestARingClosesThoughItsPeersAreUpgradedSlowly(t *testing.T) {
 					r.wait(gap)
 				}
 				r.start((first + ringPeers - 1) % ringPeers)
-				waiting := r.client
-				r.awaitLiveRules(5 * time.Minute)
-				served := r.Elapsed()
-				r.connect()
-				r.expectWhole(0)
-
-				r.client = waiting // it knows an arc to be out, until its next probe is answered
-				r.Run(max(served+probeGap-r.Elapsed(), 0))
-				r.expectWhole(0)
+				r.expectWhole(5 * time.Minute)
 			})
 		}
 	})

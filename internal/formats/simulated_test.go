@@ -101,19 +101,14 @@ func (s *stored) open(t *testing.T, after time.Duration) *simulated {
 		r.peers = append(r.peers, r.Add(sim.HostConfig{Name: fmt.Sprint("peer", i), Grant: &wire.Grant{Card: home.card}, Addr: addrOf(i), ClockOffset: r.offset}))
 		r.peers[i].Disk().Write(home.data)
 	}
-	r.connect()
-	return r
-}
-
-// connect starts a new client, which makes the calls from now on.
-func (r *simulated) connect() {
-	r.user = r.Add(sim.HostConfig{Name: "app", Grant: &r.app.Grant, ClockOffset: r.offset})
+	r.user = r.Add(sim.HostConfig{Name: "app", Grant: &s.app.Grant, ClockOffset: r.offset})
 	r.user.Start(func(h host.Host, _ kv.Disk) host.Machine {
 		var err error
-		r.client, err = client.New(h, r.trust(), r.app)
-		require.NoError(r.t, err)
+		r.client, err = client.New(h, r.trust(), s.app)
+		require.NoError(t, err)
 		return r.client
 	})
+	return r
 }
 
 func (r *simulated) trust() *identity.Trust {
