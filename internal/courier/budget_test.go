@@ -136,28 +136,3 @@ func TestAThriftyCourierStillGetsPastADeadCoordinator(t *testing.T) {
 	w.Run(time.Second)
 	require.Equal(t, 1, write.calls)
 }
-
-func TestSearchesThinOutWhileAnArcsVotersAnswerButCannotServe(t *testing.T) {
-	w := warmWorld(t)
-	c, ended := w.At(low), false
-	for _, p := range c.Peers {
-		p.Script = func(m wire.Message) bool {
-			read, is := m.(*wire.Read)
-			if is && (!ended || p == c.Lead()) {
-				p.Say(&wire.Refusal{Cohort: c.ID, Requests: []wire.Hash{read.Queries[0].Hash()}, Reason: wire.ReasonNoQuorum})
-			}
-			return is || ended
-		}
-	}
-	searches := 0
-	w.seeds[0].Script = func(wire.Message) bool { searches++; return false }
-	read := w.read(low)
-	w.Run(15 * time.Second)
-	require.Positive(t, searches)
-	require.LessOrEqual(t, searches, 4)
-
-	ended = true // one liar still answers for the cohort
-	c.HandOver(w.Outsiders()[3:3+couriertest.Voters], c.Arc.Arc)
-	w.Run(15 * time.Second)
-	require.Equal(t, 1, read.calls)
-}

@@ -86,7 +86,7 @@ func (r *route) measure(e *Errand, now time.Duration) {
 	}
 	r.courier.pace[e.kind].Measure(sample)
 	r.keepAddresses(e, now)
-	if f.provedAt, r.out, r.searchGap = now, false, 0; r.stalled {
+	if f.provedAt, r.out = now, false; r.stalled {
 		r.resume()
 	}
 }
