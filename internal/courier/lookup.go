@@ -148,9 +148,14 @@ func (l *lookup) begin() {
 	l.wait()
 }
 
+// wait grows with each stall, but for a search for an heir: the next cannot begin until that has ended.
 func (l *lookup) wait() {
+	tries := l.round
+	if l.doubted == nil {
+		tries += l.stalls
+	}
 	l.alarm.Clear()
-	l.alarm.Within(l.courier.backOff(l.courier.patience(kindLocate, host.Pace{}), l.round+l.stalls))
+	l.alarm.Within(l.courier.backOff(l.courier.patience(kindLocate, host.Pace{}), tries))
 }
 
 // advance asks the next n spare peers, and returns how many it lacked.
