@@ -11,3 +11,7 @@ One machine cannot say. It holds 320 real peers, which are 8 wide arcs, so every
 
 The second run answered 94% of the storm's writes, where the prototypes had answered all but 2. It had another seed, and hosts that lost twice as much CPU. Is the code worse than its prototypes, or was their one run lucky?
 Only the two builds in turn, on the same hosts and seed, can say. Each can stop when the storm ends.
+
+## The third question, written before its run
+
+Five fixes came from those runs. What does the landed code do through the whole scenario, the cut included, on a seed that nobody has seen?
