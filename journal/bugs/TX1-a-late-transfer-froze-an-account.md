@@ -13,3 +13,5 @@
 **Cost.** Such a write takes one more block in each of those arcs. On a ring of many arcs that is most writes across arcs, except a very busy client's. The time and the load were not measured.
 
 **What failed.** With 5 s, the probes slowed a ring that was short of CPU: it took 10.2 s to recover from a cut, where `TestACutDoesNotOverloadARingWithLittleCPUToSpare` allows 10. With 10 s it takes 6.8 s, and with no probes 7.9 s.
+
+**Later.** A [recent block's certificate](../life-before-a-transfer.md) now answers the probe.
