@@ -244,4 +244,4 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [One beat](one-beat.md)
 - [Timer slack](timer-slack.md)
 - [Compressed blocks for standbys](compressed-blocks.md)
-- [Wide arcs and the beat, beside version 0.5](first-landing-side-by-side.md)
+- [Wide arcs and the beat, beside version 0.5](beside-version-0.5.md)
