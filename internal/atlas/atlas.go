@@ -65,16 +65,17 @@ func New(source Source) *Atlas { return &Atlas{source: source, Gap: crawlGap, Ti
 
 // Sighting is an Inspection cut down to what the drawing needs.
 type Sighting struct {
-	Arc          string  `json:"arc"`
-	State        string  `json:"state"`
-	Up           int     `json:"up"`
-	Voters       int     `json:"voters"`
-	Need         int     `json:"need"`
-	Bytes        uint64  `json:"bytes"`
-	Copying      int     `json:"copying"`
-	AgeS         int     `json:"age_s"`
-	RequestsPerS float64 `json:"requests_per_s"`
-	WaitP99Ms    float64 `json:"wait_p99_ms"`
+	Arc     string `json:"arc"`
+	State   string `json:"state"`
+	Up      int    `json:"up"`
+	Voters  int    `json:"voters"`
+	Need    int    `json:"need"`
+	Bytes   uint64 `json:"bytes"`
+	Copying int    `json:"copying"`
+	AgeS    int    `json:"age_s"`
+	// The page gets these only for the arcs that stand out, and for one that is chosen.
+	RequestsPerS float64 `json:"-"`
+	WaitP99Ms    float64 `json:"-"`
 
 	at      time.Time
 	start   ring.Position

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/atlas"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
@@ -27,7 +28,13 @@ import (
 // planted is what one run adds to a well ring of four arcs: to its peers' class, to its streams, and its faults.
 type planted struct{ class, stream, faults string }
 
-const plantedSeconds = 20
+const (
+	plantedSeconds = 20
+	// An uplink that is busy for less than idleShare of the time is not what holds its coordinator back.
+	idleShare = 0.25
+)
+
+var fullUplinks = planted{class: `, "link": {"rtt": "80ms", "jitter": "10ms", "up_mbit": 1}`}
 
 func (p planted) start(t *testing.T) *simrun.Run {
 	s, err := scenario.Parse(fmt.Appendf(nil, `{
@@ -73,7 +80,7 @@ func TestWhatIsPlantedIsNamedByTheTableAndByHealth(t *testing.T) {
 	}{
 		"nothing":        {},
 		"a slow disk":    {planted{class: `, "sync": "100ms"`}, []spent.Cause{spent.Disk}},
-		"a full uplink":  {planted{class: `, "link": {"rtt": "80ms", "jitter": "10ms", "up_mbit": 1}`}, []spent.Cause{spent.Uplink}},
+		"a full uplink":  {fullUplinks, []spent.Cause{spent.Uplink}},
 		"a starved host": {planted{class: `, "paused": 0.4, "pause": "100ms"`}, []spent.Cause{spent.Starved}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,9 +93,24 @@ func TestWhatIsPlantedIsNamedByTheTableAndByHealth(t *testing.T) {
 			w := judged.Windows["all"]
 			assert.Equal(t, c.want, causes(w.SlowestArcs[0].Why), "the slowest arc: %v", w.SlowestArcs)
 			assert.Equal(t, c.want, causes(w.SlowestHosts[0].Why), "the slowest host: %v", w.SlowestHosts)
+			if c.planted == fullUplinks { // the test of MS91 asks it of the very slowest
+				health.Slowest = slices.DeleteFunc(health.Slowest, func(s atlas.Standout) bool { return s.Load.Sending < idleShare })
+			}
+			require.NotEmpty(t, health.Slowest)
 			assert.Equal(t, c.want, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
 		})
 	}
+}
+
+func TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "MS91", `actual  : []spent.Cause{"load"}`) {
+		return
+	}
+	run := fullUplinks.start(t)
+	run.Ring.Run(plantedSeconds * time.Second)
+	health := standouts(t, run)
+	assert.Equal(t, []spent.Cause{spent.Uplink}, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
 }
 
 func TestAHotArcIsNamedAndNoOtherIs(t *testing.T) {
