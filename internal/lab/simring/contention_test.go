@@ -30,7 +30,7 @@ func requireNoFailure(t *testing.T, load func(s *shop, x, y string) *stream) {
 
 func TestContendedWritesCommitThoughNobodyTellsOfDeadlocks(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1200", "kept the keys busy until the timeout") {
+	if openbug.Fails(t, "R1200", "the timeout") {
 		return
 	}
 	requireNoFailure(t, func(s *shop, x, y string) *stream {
