@@ -184,6 +184,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Checking hot keys](checker.md)
 - [An order for adds that return no balance](ordering-blind-adds.md)
 - [A liar that searches](searching-liar.md)
+- [A faster CI](faster-ci.md)
 - [Every large scenario in two hours](large-runs.md)
 - [A manual for each reader](manual-by-reader.md)
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md)

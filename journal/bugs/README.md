@@ -19,6 +19,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BT1](BT1-a-burst-jams-an-idle-arc.md) | a burst of a few hundred writes jammed an idle arc | fixed | `TestANewClientsBurstDoesNotJamAnIdleArc` |
+| [BT2](BT2-a-stalled-coordinator-finds-no-heir.md) | a stalled coordinator of a wide arc found no heir | fixed | `TestAStalledCoordinatorPassesItsRoleToAnEqualLine` |
+| [BT3](BT3-one-pause-costs-an-arc-its-fast-line.md) | one pause kept a hot arc from its fast line for five minutes | fixed | `TestOnePauseDoesNotKeepAnArcFromItsOnlyFastLine` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
@@ -38,6 +40,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL8](CL8-a-limited-devices-write-timed-out.md) | a limited device's write outside its groups timed out | fixed | `TestALimitedDevicesWriteOutsideItsGroupsIsDenied` |
 | [CL9](CL9-a-small-client-refused-its-transfers.md) | a small client refused transfers that a slow arc would have served | fixed | `TestACutDoesNotOverloadARingWithLittleCPUToSpare` |
 | [CP1](CP1-small-writes-fill-a-deep-buffer.md) | many small writes fill a slow home's uplink queue | **open** | `TestManySmallWritesKeepTheHomesQueueShort` |
+| [CP2](CP2-slow-newcomers-lag-after-a-burst.md) | newcomers on slow lines take minutes to catch up with a burst | **open** | `TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes` |
+| [CP3](CP3-the-last-standbys-refill-no-faster.md) | an arc that has run out of standbys refills no faster than any other | **open** | `TestAnArcThatHasLostEveryStandbySoonHasOneAgain` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
@@ -284,6 +288,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [L9](L9-growing-lists.md) | a long list that kept growing could not be read or watched (also T14) | fixed | `TestAListsMarkChangesWithAllButAppends` |
 | [L10](L10-slow-voter.md) | a voter on a slow line was sent the same blocks many times over | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [L11](L11-dead-replies.md) | a large value could not be read for minutes after a burst of gets | fixed | `TestALargeValueCanBeReadAgainAfterABurstOfGets` |
+| [LD1](LD1-a-known-crowd-delays-a-write.md) | a crowd that knows its arcs can time out another app's write | **open** | `TestACrowdThatKnowsTheArcsStopsNone` |
 | [LK1](LK1-evidence-in-another-order.md) | true evidence in another order stopped an arc's writes for good | fixed | `TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame` |
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
 | [LK3](LK3-the-door-amplified.md) | a door sent an unproved address three times what it got | fixed | `TestADoorSendsAnUnprovedAddressLessThanItGot` |
@@ -310,6 +315,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME14](ME14-books-read-in-two-steps.md) | a balance and its history seemed to differ by 1 | fixed | `TestAMemberLocksOnlyWhatItMayWrite` |
 | [ME15](ME15-a-word-that-nothing-follows.md) | a member's payment sent the payee's arc a useless message | fixed | `TestBusyMembersPaymentsStillReachThePayeeLast` |
 | [MS90](MS90-a-hosts-disk-capped-declared-data.md) | a host's disk capped the room for declared data | fixed | `TestDeclaredDataNeedsNoRealRoom` |
+| [MS91](MS91-health-sees-one-uplink.md) | `health` sees only the coordinator's uplink | **open** | `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -456,6 +462,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [RU1](RU1-a-resend-after-full-failed-its-check.md) | a write that was told `full` had used its id up | fixed, with a limit | `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome` |
 | [RU2](RU2-an-idle-arc-kept-expired-keys-in-a-copy.md) | after an upgrade, an idle arc's changes kept an expired key | fixed | `TestALastPageHasAnIdleArcListTheTTLsOfEarlierRules` |
 | [RU3](RU3-a-last-arc-was-asked-to-keep-an-id.md) | a member asked an arc of rules 6 to keep its id | fixed |  |
+| [RV1](RV1-a-tied-change-of-council-is-not-sent.md) | a client can miss a change of council that tied with a revocation | **open** | `TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess` |
+| [RV2](RV2-a-seats-copy-slows-writes.md) | a copy for an empty seat slows writes | **open** | `TestCopiesForEmptySeatsRaiseTheWriteP99ByATenthAtMost` |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
@@ -809,6 +817,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [TE1](TE1-a-waiting-write-ran-after-its-resend.md) | a Redis write that was still waiting ran after its resend | fixed | `TestAWriteThatHadNotBegunAtItsHangUpIsAppliedOnce` |
 | [TE2](TE2-a-resend-was-read-before-the-close.md) | a Redis resend was read before the close | fixed | `TestAResendThatIsReadBeforeTheCloseIsNotApplied` |
 | [TE3](TE3-a-script-that-had-heard-was-refused.md) | a script that had heard its reply was refused on its next run | fixed | `TestAScriptThatHeardItsOnlyReplyCanBeRunAgain` |
+| [TE4](TE4-a-line-spread-an-outage.md) | a shared line spread one arc's outage | fixed | `TestAnotherCallersLostArcFailsNoScriptOnSoundKeys` |
+| [TE5](TE5-a-brief-read-of-a-busy-key-failed.md) | `EXISTS` of a busy key and a quiet one failed | fixed |  |
+| [TE6](TE6-an-answered-write-was-resent-before-the-close-was-read.md) | an answered write of a pipeline was resent before the close was read | fixed | `TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite` |
 | [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
 | [TW1](TW1-a-resend-that-the-gateway-cannot-see.md) | a Redis resend that the gateway cannot see | **open** | `TestAResendThroughAnotherGatewayIsNotApplied` |
 | [TW2](TW2-a-newcomer-took-a-removed-members-account.md) | a newcomer took a removed member's account (`same-name`) | fixed | `TestMembersAndAccounts` |

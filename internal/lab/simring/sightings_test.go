@@ -28,6 +28,9 @@ func TestACrowdOfFirstContactsStopsNoArc(t *testing.T) {
 
 func TestACrowdThatKnowsTheArcsStopsNone(t *testing.T) {
 	t.Parallel()
+	if openbug.Fails(t, "LD1", "did not answer this request in time") {
+		return
+	}
 	requireServiceBesideACrowd(t, 1, true)
 }
 
