@@ -17,7 +17,7 @@
 
 ## What is left
 
-The goal of 15 minutes is missed. The work itself fills 32 cores for about that long, and the tests that need a quiet machine add up to five minutes. `liars`, `simrun`, `simring` and `node` are the largest parts.
+The goal of 15 minutes is missed. With some other work on the machine, the simulations ended after 19 minutes, and the tests that need a quiet machine add up to five. `liars`, `simrun`, `simring` and `node` are the largest parts, and `simrun` ran alone for the last two minutes.
 
 ## Marks
 
