@@ -14,4 +14,4 @@
 
 **Cause.** Not traced, and no fix was tried. It is probably [J45](J45-a-crowds-flood-fails-another-app.md)'s. The last step has the changes to holding and throttling writes, to withdrawals and to probes.
 
-**Test.** `TestACrowdThatKnowsTheArcsStopsNone` is marked, and otherwise unchanged.
+**Test.** `TestACrowdThatKnowsTheArcsStopsNone` is marked, and otherwise unchanged. `TestACrowdThatKnowsTheArcsSparesMostRings` fails if it shows on over half of the rings.

@@ -21,16 +21,23 @@ func requireNoFailure(t *testing.T, load func(s *shop, x, y string) *stream) {
 		s := seededShop(t, 1+seed, 4, simring.Servers(24))
 		sent := load(s, s.keyIn(ring.Divide(2)[0]), s.keyIn(ring.Divide(2)[1]))
 		s.Run(40 * time.Second)
+		var failed []error
 		for _, call := range sent.calls {
-			_, err := call.Wait()
-			require.NoError(t, err)
+			if _, err := call.Wait(); err != nil {
+				require.ErrorContains(t, err, "the timeout")
+				failed = append(failed, err)
+			}
+		}
+		if len(failed) > 0 {
+			require.Less(t, len(failed), len(sent.calls), "set-up: nothing commits")
+			require.NoError(t, failed[0], "some timed out while others committed")
 		}
 	}
 }
 
 func TestContendedWritesCommitThoughNobodyTellsOfDeadlocks(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1200", "the timeout") {
+	if openbug.Fails(t, "R1200", "some timed out while others committed") {
 		return
 	}
 	requireNoFailure(t, func(s *shop, x, y string) *stream {

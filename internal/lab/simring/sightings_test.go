@@ -22,20 +22,33 @@ func TestACrowdOfFirstContactsStopsNoArc(t *testing.T) {
 		return
 	}
 	for seed := range uint64(6) { // it shows on about half of all rings
-		requireServiceBesideACrowd(t, 1+seed, false)
+		require.NoError(t, writeBesideACrowd(t, 1+seed, false))
 	}
 }
 
 func TestACrowdThatKnowsTheArcsStopsNone(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "LD1", "did not answer this request in time") {
+	if openbug.Fails(t, "LD1", "beside the crowd") {
 		return
 	}
-	requireServiceBesideACrowd(t, 1, true)
+	require.NoError(t, writeBesideACrowd(t, 1, true), "beside the crowd")
 }
 
-// requireServiceBesideACrowd has 100 clients each make one write at the same moment.
-func requireServiceBesideACrowd(t *testing.T, seed uint64, known bool) {
+// LD1 shows on about one ring in six. Its mark would pass if that became every ring.
+func TestACrowdThatKnowsTheArcsSparesMostRings(t *testing.T) {
+	t.Parallel()
+	const rings = 12
+	var failed []error
+	for seed := range uint64(rings) {
+		if err := writeBesideACrowd(t, 1+seed, true); err != nil {
+			failed = append(failed, err)
+		}
+	}
+	require.LessOrEqual(t, len(failed), rings/2, "%v", failed)
+}
+
+// writeBesideACrowd has 100 clients each make one write at the same moment, and gives another app's first failure.
+func writeBesideACrowd(t *testing.T, seed uint64, known bool) error {
 	line := simring.PeerConfig{Link: simring.HomeLink(40, 2, 0)}
 	w := newHonestRing(t, simring.Config{World: sim.Config{Seed: seed}, Peers: slices.Repeat([]simring.PeerConfig{line}, 4), Arcs: 8, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
 	for n := range 32 {
@@ -52,9 +65,12 @@ func requireServiceBesideACrowd(t *testing.T, seed uint64, known bool) {
 		app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: []byte("v")}}})
 	}
 	for n := range 100 {
-		require.NoError(t, w.app.Put(fmt.Sprint(n%32), "during"))
+		if err := w.app.Put(fmt.Sprint(n%32), "during"); err != nil {
+			return err
+		}
 		w.Run(200 * time.Millisecond)
 	}
+	return nil
 }
 
 // Nobody owes a learner word of a handoff, so silent voters show it nothing.
