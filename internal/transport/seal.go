@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	suite   = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+	suite   = noise.NewCipherSuite(keyAgreement{}, noise.CipherChaChaPoly, noise.HashSHA256)
 	errJunk = errors.New("not a packet from a holder of a card")
 )
 
@@ -71,8 +71,9 @@ func newSealer(config *Config, run uint64) *sealer {
 }
 
 func staticKey(config *Config) noise.DHKey {
-	public, _ := montgomery(config.Grant.Holder()) // it was made from the seed
-	return noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(config.Seed[:])), Public: public}
+	holder := config.Grant.Holder()
+	public, _ := montgomery(holder) // it was made from the seed
+	return noise.DHKey{Private: x25519.EdPrivateKeyToX25519(slices.Concat(config.Seed[:], holder[:])), Public: public}
 }
 
 // montgomery refuses a key that is no point, or one of small order.
@@ -128,10 +129,6 @@ func (s *sealer) accept(session uint64, hello []byte) (*keys, error) {
 }
 
 func (s *sealer) finish(k *keys, welcome []byte) error {
-	// ReadMessage undoes a failed decryption, but not a failed key agreement.
-	if _, err := suite.DH(s.static.Private, welcome[:min(len(welcome), suite.DHLen())]); err != nil {
-		return err
-	}
 	payload, send, receive, err := k.handshake.ReadMessage(nil, welcome)
 	if err != nil {
 		return err
