@@ -14,6 +14,8 @@ const certBytes = 990
 type meter struct {
 	// byKind has the encoded bytes of each kind of message.
 	byKind map[string]int
+	// messages counts those.
+	messages map[string]int
 	// signatures are those in the entries that it has proposed, each of which every voter checks.
 	signatures int
 	proposed   wire.Round
@@ -23,7 +25,7 @@ type meter struct {
 	encoded []byte
 }
 
-func (m *meter) reset() { m.byKind, m.signatures = map[string]int{}, 0 }
+func (m *meter) reset() { m.byKind, m.messages, m.signatures = map[string]int{}, map[string]int{}, 0 }
 
 func (m *meter) count(_ host.Addr, sent wire.Message) wire.Message {
 	if m.byKind == nil {
@@ -32,7 +34,9 @@ func (m *meter) count(_ host.Addr, sent wire.Message) wire.Message {
 	if sent != m.last {
 		m.last, m.encoded = sent, wire.Encode(m.encoded[:0], sent)
 	}
-	m.byKind[reflect.TypeOf(sent).Elem().Name()] += len(m.encoded) + unsharedBytes(sent)
+	kind := reflect.TypeOf(sent).Elem().Name()
+	m.byKind[kind] += len(m.encoded) + unsharedBytes(sent)
+	m.messages[kind]++
 	if p := wire.ProposalIn(sent); p != nil && p.Block.Round.After(m.proposed) {
 		m.proposed = p.Block.Round
 		m.signatures += unsharedSignatures(p.Block.Entries)

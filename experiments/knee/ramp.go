@@ -9,6 +9,8 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
@@ -16,12 +18,15 @@ import (
 const unanswered = time.Duration(math.MaxInt64)
 
 // ramp is the load's steps.
-type ramp struct{ steps []*stage }
+type ramp struct {
+	steps []*stage
+	plan  *plan.Plan
+}
 
 // stage is one step, and what was measured in its last two thirds.
 type stage struct {
 	rate float64
-	// waits are by stream.
+	// waits are those of writes, and of reads.
 	waits    [2][]time.Duration
 	outcomes map[record.Outcome]int
 	costs    string
@@ -35,6 +40,12 @@ func (r *ramp) note(op *record.Op) {
 	if op.Phase != record.Traffic || since < 0 || since%*step < *step/3 {
 		return
 	}
+	stream, column := &r.plan.Streams[op.Stream], 0
+	if stream.Watch.Duration > 0 {
+		return
+	} else if stream.Op == scenario.Get {
+		column = 1
+	}
 	s, wait := r.steps[since / *step], op.End-op.Due
 	if s.outcomes == nil {
 		s.outcomes = map[record.Outcome]int{}
@@ -42,13 +53,13 @@ func (r *ramp) note(op *record.Op) {
 	if s.outcomes[op.Outcome]++; !op.Outcome.Answered() {
 		wait = unanswered
 	}
-	s.waits[op.Stream] = append(s.waits[op.Stream], wait)
+	s.waits[column] = append(s.waits[column], wait)
 }
 
 // schedule has each step's costs measured, and its coordinator frozen or lost.
 func (r *ramp) schedule(world *simring.Ring, warmup time.Duration, hot *arc) {
 	for i, s := range r.steps {
-		from, before := warmup+r.start(i), map[*holder]uint64{}
+		from, before := warmup+r.start(i), map[*holder]sim.Traffic{}
 		world.At(from, func() {
 			if h := hot.coordinator(); h != nil && i > 0 && i <= *freezes {
 				h.Freeze()
@@ -60,7 +71,7 @@ func (r *ramp) schedule(world *simring.Ring, warmup time.Duration, hot *arc) {
 				h.PowerOff()
 			}
 			for _, h := range hot.holders {
-				before[h] = h.Traffic().BytesOut
+				before[h] = h.Traffic()
 				h.reset()
 			}
 		})
@@ -68,22 +79,30 @@ func (r *ramp) schedule(world *simring.Ring, warmup time.Duration, hot *arc) {
 	}
 }
 
-func costsOf(hot *arc, before map[*holder]uint64, rate float64) string {
+func costsOf(hot *arc, before map[*holder]sim.Traffic, rate float64) string {
 	seconds := (*step - *step/3).Seconds()
-	requests, bytes, signatures, byKind := rate*seconds, 0.0, 0, map[string]int{}
+	mbit := func(h *holder) float64 { return float64(h.Traffic().BytesOut-before[h].BytesOut) * 8e-6 / seconds }
+	packets := func(h *holder) float64 { return float64(h.Traffic().PacketsOut-before[h].PacketsOut) / seconds }
+	var allMbit, allPackets, fullest float64
+	signatures, byKind, leader := 0, map[string]int{}, hot.coordinator()
 	for _, h := range hot.holders {
-		bytes, signatures = bytes+float64(h.Traffic().BytesOut-before[h]), max(signatures, h.signatures)
+		allMbit, allPackets, signatures = allMbit+mbit(h), allPackets+packets(h), max(signatures, h.signatures)
+		if h != leader {
+			fullest = max(fullest, mbit(h)/h.mbit)
+		}
 		for name, sent := range h.byKind {
 			byKind[name] += sent
 		}
 	}
-	line := fmt.Sprintf("each %.1f kB and %.1f signatures", bytes/requests/1000, float64(signatures)/requests)
-	if h := hot.coordinator(); h != nil {
-		line += fmt.Sprintf("; the coordinator sends %.0f of %.0f Mbit/s", float64(h.Traffic().BytesOut-before[h])*8e-6/seconds, h.mbit)
+	line := fmt.Sprintf("each %.1f kB, %.1f packets and %.1f signatures", allMbit*125/rate, allPackets/rate, float64(signatures)/rate/seconds)
+	if leader == nil {
+		return line
 	}
+	line += fmt.Sprintf("; the coordinator sends %.1f of %.0f Mbit/s in %.0f packets, the next %.0f%%", mbit(leader), leader.mbit, packets(leader), 100*fullest)
 	for _, name := range slices.Sorted(maps.Keys(byKind)) {
-		if each := float64(byKind[name]) / requests; *verbose && each >= 100 {
-			line += fmt.Sprintf("\n\t%6.0f B %s", each, name)
+		if all := float64(byKind[name]) / seconds / 1000; *verbose && all >= 5 {
+			line += fmt.Sprintf("\n\t%-14s %6.0f kB/s, of which the coordinator's %6.0f in %5.0f messages", name, all,
+				float64(leader.byKind[name])/seconds/1000, float64(leader.messages[name])/seconds)
 		}
 	}
 	return line
@@ -98,15 +117,15 @@ func shareInTime(waits []time.Duration) float64 {
 
 func (s *stage) inTime() bool {
 	late := func(waits []time.Duration) bool { return len(waits) > 0 && shareInTime(waits) < 0.99 }
-	return len(s.waits[0]) > 0 && !slices.ContainsFunc(s.waits[:], late)
+	return len(s.outcomes) > 0 && !slices.ContainsFunc(s.waits[:], late)
 }
 
-func (s *stage) describe(p *plan.Plan) string {
+func (s *stage) describe() string {
 	line := fmt.Sprintf("%5.0f/s:", s.rate)
 	for i, waits := range s.waits {
 		if len(waits) > 0 {
 			share := shareInTime(waits)
-			line += fmt.Sprintf(" %s %.1f%% in time, %s / %s ms;", p.Streams[i].Name, 100*share, millis(waits[len(waits)/2]), millis(waits[len(waits)*99/100]))
+			line += fmt.Sprintf(" %s %.2f%% in time, %s / %s ms;", []string{"writes", "reads"}[i], 100*share, millis(waits[len(waits)/2]), millis(waits[len(waits)*99/100]))
 		}
 	}
 	if *verbose {
