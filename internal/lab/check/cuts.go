@@ -14,6 +14,8 @@ type Cut struct {
 	// Answered is how many of them were.
 	Servable int `json:"servable"`
 	Answered int `json:"answered"`
+	// Owed has the indexes of the servable requests among the record's.
+	Owed []int `json:"-"`
 	// RecoveredS is how long after the healing the last request to go unanswered ended.
 	RecoveredS float64 `json:"recovered_s"`
 }
@@ -48,6 +50,7 @@ func (w *world) measureCut(c *cut, successions map[record.Key]*succession) Cut {
 		switch {
 		case op.Phase != record.Traffic || op.Resent || op.Outcome == record.Abandoned:
 		case c.covers(during) && !slices.ContainsFunc(op.Steps, out):
+			figures.Owed = append(figures.Owed, i)
 			if figures.Servable++; op.Outcome.Answered() {
 				figures.Answered++
 			}
