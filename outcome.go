@@ -15,8 +15,10 @@ func outcomeOf(err error, id string, first bool) error {
 	}
 	told := *failure // several requests may share one
 	told.RequestID = id
-	if !first && (told.Code == client.CodeUnavailable || errors.Is(told.Cause, client.ErrCardEnded)) {
-		told.Code = client.CodeOutcomeUnknown
+	if !first && (told.Code == client.CodeUnavailable || told.Reason != "" || errors.Is(told.Cause, client.ErrCardEnded)) {
+		if told.Code = client.CodeOutcomeUnknown; told.Reason != "" {
+			told.Message = string(told.Reason) + ": " + told.Message
+		}
 		told.Message = "this call changed nothing, but any other with its request id may have: " + told.Message
 	}
 	return &told

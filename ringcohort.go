@@ -190,7 +190,8 @@ var (
 	ErrCheckFailed error = &Error{Code: client.CodeCheckFailed}
 	// ErrUnavailable means no super-majority, or overload. Nothing has changed under the request id; retry.
 	ErrUnavailable error = &Error{Code: client.CodeUnavailable}
-	// ErrOutcomeUnknown means that the write may have been applied. Retry with the Error's RequestID.
+	// ErrOutcomeUnknown means that the write may have been applied. Retry with the Error's RequestID,
+	// once there is room if it has a Reason.
 	ErrOutcomeUnknown error = &Error{Code: client.CodeOutcomeUnknown}
 	// ErrIDExpired marks an ErrOutcomeUnknown that no retry can settle, since its request id is over an hour old.
 	ErrIDExpired = client.ErrIDExpired
@@ -200,7 +201,7 @@ var (
 	ErrTooLarge error = &Error{Code: client.CodeTooLarge}
 	// ErrDenied marks a request that the app's or the device's card does not allow.
 	ErrDenied error = &Error{Code: client.CodeDenied}
-	// ErrFull means that the arc, or the app's quota in it, has no room.
+	// ErrFull means that the arc, or the app's quota in it, has no room. A write that may be a resend has that only as its Reason.
 	ErrFull error = &Error{Code: client.CodeFull}
 	// ErrUnreadable marks a stored name or value that the app file cannot unseal.
 	ErrUnreadable = client.ErrUnreadable

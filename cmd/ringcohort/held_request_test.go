@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,16 +18,13 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/gateway"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-// Only their connections tell the two apart. The original's has been silent since before the refusal, and the retry's is new.
-func TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+// Nothing tells a request that was held up from a retry, so its resend must not be told that the write has failed.
+func TestAResendThatFindsNoRoomIsToldThatItsOriginalMayYetApply(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R640", "the original has applied") {
-		return
-	}
 	app, err := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).Steward.InviteApp(rand.Reader, "small", 100_000)
 	require.NoError(t, err)
 	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
@@ -48,22 +47,45 @@ func TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFul
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	ask := func(conn net.Conn, method, rest string) int {
+	ask := func(conn net.Conn, method, rest string) (status int, problem txnjson.Problem) {
 		_, err := fmt.Fprintf(conn, "%s /v1/keys/order HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer token\r\n%s", method, rest)
 		require.NoError(t, err)
 		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method})
 		require.NoError(t, err)
+		if response.StatusCode >= http.StatusInternalServerError {
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&problem))
+		}
 		require.NoError(t, response.Body.Close())
-		return response.StatusCode
+		return response.StatusCode, problem
 	}
-	order := fmt.Sprintf("Idempotency-Key: order 17\r\nContent-Length: %d\r\n\r\n%s", len(value), value)
+	anonymous := fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(value), value)
+	order, original := "Idempotency-Key: order 17\r\n"+anonymous, dial()
 
-	original := dial()
-	require.Equal(t, http.StatusNotFound, ask(original, "HEAD", "\r\n"), "set-up")
-	require.Equal(t, http.StatusInsufficientStorage, ask(dial(), "PUT", order), "set-up: the resend")
+	status, problem := ask(dial(), "PUT", order)
+	require.Equal(t, http.StatusGatewayTimeout, status)
+	require.EqualValues(t, "outcome_unknown", problem.Code)
+	require.EqualValues(t, "full", problem.Reason)
+	status, problem = ask(dial(), "PUT", anonymous)
+	require.Equal(t, http.StatusInsufficientStorage, status, "a write with no id has no other sending")
+	require.Empty(t, problem.Reason)
+
+	_, err = db.Put(t.Context(), "order", []byte(value), ringcohort.RequestID("order 17"))
+	require.ErrorIs(t, err, ringcohort.ErrOutcomeUnknown)
+	require.NotErrorIs(t, err, ringcohort.ErrFull)
+	failure, _ := errors.AsType[*ringcohort.Error](err)
+	require.False(t, failure.Retryable(), "a loop of retries would spin")
+	_, err = db.Put(t.Context(), "order", []byte(value), ringcohort.RequestID("order 18"), ringcohort.FirstSending())
+	require.ErrorIs(t, err, ringcohort.ErrFull)
+
 	_, err = db.Delete(t.Context(), "filler")
 	require.NoError(t, err)
-	ask(original, "PUT", order)
-	require.Equal(t, http.StatusNotFound, ask(dial(), "HEAD", "\r\n"), "the original has applied")
-	require.Equal(t, http.StatusNoContent, ask(dial(), "PUT", order), "the retry")
+	status, _ = ask(original, "PUT", order)
+	require.Equal(t, http.StatusNoContent, status, "the original")
+	saved, err := db.Get(t.Context(), "order")
+	require.NoError(t, err)
+	status, _ = ask(dial(), "PUT", order)
+	require.Equal(t, http.StatusNoContent, status, "the retry")
+	again, err := db.Get(t.Context(), "order")
+	require.NoError(t, err)
+	require.Equal(t, saved.Version, again.Version, "it applied twice")
 }

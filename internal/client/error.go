@@ -37,6 +37,9 @@ var ErrCardEnded = errors.New("the card has expired or been revoked")
 type Error struct {
 	Code    Code
 	Message string
+	// Reason is CodeFull or CodeTooLarge if the ring had no room. Where the Code is CodeOutcomeUnknown, that speaks
+	// only of this call: no arc remembers it, so another sending of the request id may yet find room.
+	Reason Code
 	// RequestID is what to retry a write with.
 	RequestID string
 	// Arc is where the request got stuck, and Answered how many of its Voters showed life.
@@ -69,7 +72,7 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // Retryable reports whether the same request, with the same request id, may yet succeed.
 func (e *Error) Retryable() bool {
-	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && !errors.Is(e.Cause, ErrIDExpired) && !errors.Is(e.Cause, ErrCardEnded)
+	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && e.Reason == "" && !errors.Is(e.Cause, ErrIDExpired) && !errors.Is(e.Cause, ErrCardEnded)
 }
 
 // Errorf makes an Error.

@@ -122,8 +122,7 @@ type sharedCall struct {
 	begun bool
 }
 
-// OneCall makes a transaction's copies the steps of one call, which are run in turn. Each is as old as the first, so
-// none applies after a resend of the call has been refused.
+// OneCall makes a transaction's copies the steps of one call, which are run in turn. Each is as old as the first.
 func OneCall(t Txn) Txn {
 	if t.call == nil {
 		t.call = new(sharedCall)
@@ -134,7 +133,7 @@ func OneCall(t Txn) Txn {
 // BeginCall is OneCall for a call that begins now, unless it has already. It needs only the host's clocks.
 func BeginCall(t Txn, h host.Host) Txn {
 	if t = OneCall(t); !t.call.begun {
-		*t.call = sharedCall{commit.NewCall(h), true}
+		*t.call = sharedCall{commit.CallNow(h), true}
 	}
 	return t
 }

@@ -296,36 +296,13 @@ func TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad(t *testing.T) {
 	w.fallBehind(2 * time.Minute)
 	a.Full = true
 	call := CallNow(w)
-	call.NewID = true // or it would withdraw its own attempts with other sendings'
+	call.NewID = true
 	outcome := w.awaitCall(d, call, add(key, 1))
 	w.pass(2*time.Minute - timeout)
 	a.Time, a.Full = wire.TimeOf(w.Now().Add(a.wrong)), false
 	a.Commit(a.seen[seen])
 	require.EqualValues(t, 1, w.balance(key))
 	require.Equal(t, Unknown, outcome.Code)
-}
-
-// With a named id, that attempt is withdrawn with other sendings'.
-func TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies(t *testing.T) {
-	for _, withdrawn := range []bool{true, false} {
-		h := newHeldUp(t)
-		key := h.NameIn(h.arcs[0].Context.Arc, 1)
-		h.fallBehindUnseen(h.driver, 2*time.Minute)
-		h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
-			if changesKey(entry.Signed.Txns[0].Ops[0]) {
-				h.kept = append(h.kept, entry)
-			} else {
-				h.machine.mute = !withdrawn
-			}
-		}
-		h.arcs[0].Full = true
-		require.Equal(t, Unknown, h.await(h.driver, wire.ID{2}, timeout, add(key, 1)).Code)
-		require.Len(t, h.kept, 2)
-		require.Positive(t, h.verdicts[wire.VerdictFull])
-		h.arcs[0].Full = false
-		h.playAll()
-		require.Equal(t, withdrawn, h.balance(key) == 0)
-	}
 }
 
 func TestAClientCanWaitForItsKeysToBeUnlocked(t *testing.T) {

@@ -18,7 +18,7 @@ func (w *world) awaitCall(d *Driver, call Call, op wire.Op) (outcome Outcome) {
 // It is sent every minute, from before it is first valid until long after the arc has forgotten it.
 func TestADatedIDAppliesOnceWheneverItIsSent(t *testing.T) {
 	w, d, x, _ := bank(t)
-	date := wire.TimeOf(w.Now().Add(time.Hour + 100*time.Millisecond)) // each sending first asks for the time
+	date := wire.TimeOf(w.Now().Add(time.Hour))
 	for minute := -60; minute < 180; minute++ {
 		call := CallNow(w)
 		call.Date = NewIDDate(date)

@@ -64,7 +64,7 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 		w.refused(d.Refusal)
 		return false
 	}
-	w.driver.observe(d, w.started)
+	w.driver.observe(d)
 	fate := w.fateIn(d)
 	if fate == txn.FateOpen {
 		w.mendDeadline(resultOf(d))
@@ -100,69 +100,3 @@ func (w *withdrawal) mendDeadline(result *wire.Result) {
 }
 
 func (w *withdrawal) complete() {}
-
-// withdrawsOtherSendings holds a refusal back until no earlier sending of the id can apply either. No arc remembers
-// `full` or `too_large`, so each bars only the attempts that end no later than its own, and another call may have signed a longer one.
-func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
-	refusal, verdict := *d, resultOf(d).Verdict
-	if r.call.NewID || r.alone || !txn.Writes(&r.txn) || verdict != wire.VerdictFull && verdict != wire.VerdictTooLarge {
-		return false
-	}
-	sendings := r.asUnsettled()
-	i := max(slices.IndexFunc(sendings.Places, func(name wire.Name) bool { return resultOf(d).Arc.Contains(name.Position(r.txn.App)) }), 0)
-	sendings.Places, sendings.Deadline = sendings.Places[i:i+1], max(sendings.Deadline, r.date(CallNow(r.host)).counted.Add(longestLife))
-	w := r.newWithdrawal(sendings)
-	w.refused = r.turnedAway
-	w.found = func(fate txn.Fate, _ ring.Arc) {
-		w.stop()
-		r.withdrawal, r.floor = nil, w.deadline
-		if r.alone = fate == txn.FateWithdrawn; r.alone {
-			r.refused(&refusal)
-		} else {
-			r.prepare() // that sending has come meanwhile, and its outcome is this one's too
-		}
-	}
-	r.withdrawal = w
-	w.send()
-	return true
-}
-
-// refusedMeanwhile reports whether an attempt has met such a withdrawal that may be younger than its own call. The
-// call must then end, or it could apply after the other was told `full`. Only a later call may use the id again.
-func (r *run) refusedMeanwhile(d *courier.Delivery) bool {
-	floor := resultOf(d).Floor
-	return !r.call.NewID && txn.Writes(&r.txn) && floor > max(r.latestDeadline, r.floor) &&
-		floor.Add(-longestLife) > r.call.beganBy(timeOf(d), CallNow(r.host))
-}
-
-// noteStart dates a call by what its arcs said before it. A stop of both clocks since then may have come before the
-// call or during it, so it counts. The next result ends that doubt for later calls.
-func (r *run) noteStart() {
-	if r.call.NewID || !txn.Writes(&r.txn) {
-		return
-	}
-	var known wire.Time
-	now := CallNow(r.host)
-	for _, at := range txn.Positions(&r.txn) {
-		if heard := r.clock.readingAt(r.post, at); heard != nil && heard.heard > 0 {
-			known = max(known, heard.expected(now))
-		}
-	}
-	if known != 0 {
-		r.call.beganBy(known, now)
-	}
-}
-
-// outlivesWithdrawals reports whether such a withdrawal may have come and lapsed unseen, as it can while a call is cut off.
-// One that is younger than the call reaches longestLife past the call's start, so no attempt of the call may end later.
-func (r *run) outlivesWithdrawals(d date, now Call) bool {
-	if r.call.NewID || !txn.Writes(&r.txn) {
-		return false
-	}
-	began := d.counted.Add(-r.call.ageAt(now))
-	if d.certified {
-		began = r.call.beganBy(d.counted, now)
-	}
-	r.lastDeadline = began.Add(longestLife)
-	return r.lastDeadline < d.counted.Add(minLife)
-}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
-	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -134,64 +133,6 @@ func TestAResendThatCommitsSettlesItsFirstSending(t *testing.T) {
 	require.Nil(t, h.driver.Settle(wire.ID{9}, nil, []wire.Op{add(h.x, 1)}, nil))
 	require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(h.x, 1)).Code)
 	require.Empty(t, h.driver.exposed)
-}
-
-func TestFullStopsAnEarlierSendingHoweverFastItsClock(t *testing.T) {
-	for _, fast := range []time.Duration{0, maxDrift, 40 * time.Second, 17 * time.Minute} {
-		h := newHeldUp(t)
-		key := h.NameIn(h.arcs[0].Context.Arc, 1)
-		h.machine.wrong = fast
-		cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
-		h.pass(500 * time.Millisecond)
-		cancel()
-		require.NotEmpty(t, h.kept)
-
-		h.arcs[0].Full = true
-		require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
-		h.arcs[0].Full = false
-		h.playAll()
-		require.Zero(t, h.balance(key), "with a clock %v fast", fast)
-	}
-}
-
-// The ring is a second old, so its founding is the only time that the sender knows.
-func TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing(t *testing.T) {
-	for _, fast := range []time.Duration{0, maxDrift - 2*time.Second, 40 * time.Second, 17 * time.Minute} {
-		h := newHeldUp(t)
-		m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
-		h.arcs[0].Cohort.Epoch, h.arcs[0].Cohort.Start.Time = 0, txntest.Epoch
-		m.wrong, m.mute, m.leaked = fast, false, func(entry wire.Entry) {
-			if m.mute = entry.Step == wire.StepVote; m.mute {
-				h.kept = append(h.kept, entry)
-			}
-		}
-		cancel := newDriver(m, m, h.Trust, h.Signer, &h.Grant).Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
-		h.pass(500 * time.Millisecond)
-		cancel()
-		require.NotEmpty(t, h.kept)
-
-		h.arcs[0].Full = true
-		require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
-		h.arcs[0].Full = false
-		h.playAll()
-		require.Zero(t, h.balance(key), "with a clock %v fast", fast)
-	}
-}
-
-func TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile(t *testing.T) {
-	h := newHeldUp(t)
-	a, key := h.arcs[0], h.NameIn(h.arcs[0].Context.Arc, 1)
-	cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
-	h.pass(500 * time.Millisecond)
-	cancel()
-	a.Full, h.machine.mute, h.machine.leaked = true, false, func(entry wire.Entry) {
-		if entry.Signed.Txns[0].Ops[0].Kind == wire.OpWithdraw {
-			a.Full = false
-			a.Commit(h.kept...)
-		}
-	}
-	require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(key, 1)).Code)
-	require.EqualValues(t, 1, h.balance(key))
 }
 
 // restart gives the machine a new driver, which knows only what the last one left.

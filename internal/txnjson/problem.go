@@ -13,6 +13,7 @@ type Problem struct {
 	Title     string          `json:"title"`
 	Status    int             `json:"status"`
 	Code      ringcohort.Code `json:"code"`
+	Reason    ringcohort.Code `json:"reason,omitzero"`
 	Detail    string          `json:"detail"`
 	RequestID string          `json:"request_id,omitzero"`
 	Arc       string          `json:"arc,omitzero"`
@@ -41,6 +42,9 @@ func ProblemOf(err error) Problem {
 	p := Problem{Code: "internal", Status: 500, Title: "Internal Server Error", Detail: err.Error(), Exit: 1}
 	if e, ok := errors.AsType[*ringcohort.Error](err); ok {
 		p.Code, p.RequestID, p.Arc = e.Code, e.RequestID, e.Arc
+		if e.Reason != e.Code {
+			p.Reason = e.Reason
+		}
 		if outcome, known := outcomes[e.Code]; known {
 			p.Exit, p.Status, p.Title = outcome.exit, outcome.status, outcome.title
 		}

@@ -1,6 +1,6 @@
 # FP3: just after a late answer, a write under an app's own id fails in a healthy ring
 
-**Open.** If a client or gateway hears an answer a minute late, as after a pause, it asks that arc for the time. A write under an app's own request id that begins before the reply can fail at once. A gateway gives 504. The retry is served, and nothing is lost.
+**Fixed:** the rule that caused it went with [R640](R640-resend-told-full.md), and its test has no mark. If a client or gateway hears an answer a minute late, as after a pause, it asks that arc for the time. A write under an app's own request id that begins before the reply can fail at once. A gateway gives 504. The retry is served, and nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,6 @@
 # FS1: after a late answer and an outage, a write under an app's own id fails in a healthy ring
 
-**Open.** If a client or gateway hears an answer a minute late, and then cannot reach that arc for 20 s, its next write there under an app's own request id can fail at once, however much later it comes. A gateway gives 504. Nothing is lost.
+**Fixed:** the rule that caused it went with [R640](R640-resend-told-full.md), and its test has no mark. If a client or gateway hears an answer a minute late, and then cannot reach that arc for 20 s, its next write there under an app's own request id can fail at once, however much later it comes. A gateway gives 504. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,9 @@
 # R640: a resend was told `full`, and its first sending then applied
 
-**Open.** A call can apply after its resend was told `full`, if it was held up where no clock could count that time. That is a request on its way to a gateway, or a call during which both of its machine's clocks stop, if its client has not heard the arc yet, or not since the voters' clocks went back.
+**Fixed,** by no longer saying so. A write that may be a resend gets `outcome_unknown`, with `full` or `too_large` as its reason, and that is not `Retryable`. One line in `outcomeOf` replaces
+the withdrawal and the four rules below, which could not close the last cases. Their tests went with them, and `TestAResendThatFindsNoRoomIsToldThatItsOriginalMayYetApply` has the new rule.
+The price: a first try under an app's own id is told the same, unless it says `FirstSending`, which HTTP and the command cannot. It gains a block before each loan, and ends FP3 and FS1.
+We did not let it match `ErrFull`, since a program that tests that first would go on believing it. The rest of this file is the earlier fix.
 
 **Concerns** saved data.
 

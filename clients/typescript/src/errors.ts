@@ -4,6 +4,7 @@ export type Code = "invalid" | "denied" | "not_found" | "check_failed" | "too_la
 export interface Problem {
   code: Code;
   detail: string;
+  reason?: Code;
   requestId?: string;
   arc?: string;
   answered?: number;
@@ -14,6 +15,8 @@ export interface Problem {
 export class RingcohortError extends Error {
   override name = "RingcohortError";
   readonly code: Code;
+  /** `full` or `too_large`, if that refused a write whose id may have been sent before. The code is then `outcome_unknown`. */
+  readonly reason: Code | undefined;
   /** To retry a write with. */
   readonly requestId: string | undefined;
   /** Where the call got stuck, and how many of that arc's voters answered. */
@@ -23,7 +26,7 @@ export class RingcohortError extends Error {
 
   constructor(problem: Problem) {
     super(problem.detail);
-    ({ code: this.code, requestId: this.requestId, arc: this.arc, answered: this.answered, voters: this.voters } = problem);
+    ({ code: this.code, reason: this.reason, requestId: this.requestId, arc: this.arc, answered: this.answered, voters: this.voters } = problem);
   }
 }
 

@@ -120,7 +120,6 @@ func TestSendersNeedEveryRule(t *testing.T) {
 		{"a call's attempts are dated together", "commit/clock.go", "t <= w.until", alwaysTrue, "TestAWriteAppliesOnceWhateverTheClocksDo"},
 		{"another arc's era needs a settled time", "commit/clock.go", "r.era == d.era", alwaysTrue, "TestAnotherArcsEraDoesNotSaveAnAttemptFromALeap"},
 		{"a jump in time ages a call", "commit/clock.go", "jump > txn.MaxSkew", alwaysFalse, "TestAResendByANewClientAppliesOnceIfBothClocksStop"},
-		{"earlier results date a call", "commit/driver.go", "r.noteStart()", skipped, "TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull"},
 		{"a refusal is no vote", "commit/run.go", "r.doubt = true", skipped, "TestACardThatExpiresBeforeALostReceiptHidesNoWrite"},
 		{"an early attempt may still apply", "commit/run.go", "r.doubt = r.doubt || !result.Verdict.No() || result.Verdict == wire.VerdictTooOld", skipped, "TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad"},
 		{"an unanswered attempt may still apply", "commit/run.go", "a.sent", alwaysFalse, "TestNoIntentIsPlacedWhileAnotherArcIsOut"},
