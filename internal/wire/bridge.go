@@ -21,19 +21,25 @@ type locateFields struct {
 	Wants Wants
 	// LacksAnchor asks for the lineage's Anchors.
 	LacksAnchor bool
+	// Lot, unless it is 0, asks a peer that lacks the arc to answer as an entry. It picks the holder which that asks.
+	Lot uint16
+	// Since asks an entry for the certificate of a later block, if the arc has one.
+	Since Time
+	// Read, which may be nil, is for an entry or a holder to pass on.
+	Read *SignedRead
 }
 
-const locateFieldCount = 5
+const locateFieldCount = 8
 
-// MarshalMsg leaves out WantsLineage and a false LacksAnchor.
+// MarshalMsg leaves out the last five fields while they are empty.
 func (l *Locate) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*locateFields)(l), l.Wants == WantsLineage, !l.LacksAnchor)
+	return appendOptional(buf, (*locateFields)(l), l.Wants == WantsLineage, !l.LacksAnchor, l.Lot == 0, l.Since == 0, l.Read == nil)
 }
 
 // UnmarshalMsg also reads the Locate of a client that is too old, so that it can be refused in words.
 func (l *Locate) UnmarshalMsg(data []byte) ([]byte, error) {
-	l.Wants, l.LacksAnchor = WantsLineage, false
-	return parseFields(data, (*locateFields)(l), locateFieldCount-2, locateFieldCount)
+	*l = Locate{}
+	return parseFields(data, (*locateFields)(l), locateFieldCount-5, locateFieldCount)
 }
 
 // Msgsize bounds the encoded size.

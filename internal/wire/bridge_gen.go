@@ -361,8 +361,8 @@ func (z Wants) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *locateFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Serial)
 	o, err = z.Known.MarshalMsg(o)
@@ -372,6 +372,21 @@ func (z *locateFields) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Wants))
 	o = msgp.AppendBool(o, z.LacksAnchor)
+	o = msgp.AppendUint16(o, z.Lot)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	if z.Read == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Read.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+	}
 	return
 }
 
@@ -432,6 +447,41 @@ func (z *locateFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lot, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Read = nil
+		} else {
+			if z.Read == nil {
+				z.Read = new(SignedRead)
+			}
+			bts, err = z.Read.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Read")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -446,6 +496,11 @@ func (z *locateFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *locateFields) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Known.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Known.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint16Size + z.Since.Msgsize()
+	if z.Read == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Read.Msgsize()
+	}
 	return
 }
