@@ -60,6 +60,8 @@ type Finisher struct {
 	tidyUntil time.Duration
 	// swept is whether the last chore found many lapsed ids, and so may have left more.
 	swept bool
+	// begun is whether it has seen a block with entries, after which a small arc has no rebuild left.
+	begun bool
 }
 
 type sighting struct {
@@ -110,7 +112,10 @@ func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *
 // Committed takes each committed block's results.
 func (f *Finisher) Committed(results []wire.Result) {
 	if f.Leads() && len(results) > 0 {
-		f.tidyAlarm.Within(readsLapse)
+		if f.tidyAlarm.Within(readsLapse); !f.begun && txn.BuildsIndex(f.state, f.arc) {
+			f.tidyAlarm.Within(0)
+		}
+		f.begun = true
 	}
 	for i := range results {
 		result := &results[i]

@@ -46,7 +46,7 @@ func (f *Finisher) Tidy() {
 	})
 }
 
-// hasSlicesLeft reports whether the arc has work that each block does a little of.
+// hasSlicesLeft reports whether the arc has work that each chore does a little of.
 func (f *Finisher) hasSlicesLeft() bool {
 	return txn.HasDeadItems(f.state, f.arc) || txn.BuildsIndex(f.state, f.arc)
 }

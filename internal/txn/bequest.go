@@ -7,8 +7,7 @@ import "github.com/lanternfield/ringcohort/internal/wire"
 
 // chargeBequest must come before the recount's first slice.
 func (b *block) chargeBequest() {
-	var count wire.Recount
-	if decode(b.layer.Layer.Get(recountKey(b.Arc)), &count); count.Depth == b.Arc.Depth {
+	if len(b.recount.Cursor) > 0 || b.Arc.Depth == 0 {
 		return
 	}
 	afresh := func(app wire.ID) bool { return b.usageOf(app).overhead.Depth != b.Arc.Depth } // not so after rules 4

@@ -36,9 +36,9 @@ type block struct {
 	spendingByKey map[string]*spending
 	// reading is what the block's StepClock gives, or 0.
 	reading wire.Time
-	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
-	counted, swept bool
-	// listingDue is whether it has listed a slice of the expiries that earlier rules stored.
+	// counted is whether the block has had its slice of the census, swept of dead items, and rebuilt of the rebuild.
+	counted, swept, rebuilt bool
+	// listingDue is whether expiries that earlier rules stored had yet to be listed when it began.
 	listingDue bool
 	// proposed is whether the block has no certificate yet.
 	proposed bool
@@ -71,10 +71,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openUpkeep()
 	b.openTimeline()
 	b.openClosedReads()
-	b.advanceIndex()
-	b.chargeBequest()
-	b.advanceRecount()
-	b.advanceDue()
+	b.openRebuild()
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
 	return b
@@ -142,6 +139,7 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
 		b.lapseRuns(t)
+		b.rebuild()
 	}
 	b.results = append(b.results, *result)
 	b.resultBytes += result.Msgsize()

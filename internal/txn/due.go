@@ -28,8 +28,7 @@ func (c *Context) lacksDue(state kv.Reader) bool {
 
 // advanceDue lists one more slice of the expiries that earlier rules stored, unless that is over.
 func (b *block) advanceDue() {
-	if b.listingDue = b.lacksDue(&b.layer); !b.listingDue {
-		b.bequeathDue()
+	if !b.listingDue {
 		return
 	}
 	key := dueBuildKey(b.Arc)

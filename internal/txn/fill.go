@@ -30,8 +30,10 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 	if entry, due := p.clockEntry(&at); due {
 		f.addChore(entry)
 	}
-	if p.census = p.census && !slices.Equal(at.Tally.Census, censusOver); p.census {
+	f.choreRoom = p.chores.allowance(now)
+	if p.census = p.census && !slices.Equal(at.Tally.Census, censusOver); p.census && f.choreRoom > 0 {
 		f.addChore(Unsigned(wire.StepCensus, wire.Txn{}))
+		f.hasChores = true
 	}
 	for tried := true; tried && !f.full; {
 		tried = false
@@ -39,7 +41,9 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 			tried = p.takeTurn(l, &f) || tried
 		}
 	}
-	p.addLapses(&f)
+	if p.addLapses(&f); f.hasChores {
+		p.chores.proposed(now)
+	}
 	p.tidy()
 	f.queue.tell(f.results)
 	return f.entries, f.end()
@@ -62,6 +66,9 @@ type filling struct {
 	// wasted is the work that went into steps which were then left for later.
 	wasted int
 	full   bool
+	// choreRoom is the work that chores may yet begin.
+	choreRoom int
+	hasChores bool
 }
 
 func (f *filling) addChore(entry wire.Entry) {
@@ -109,7 +116,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 			break
 		}
 		f.queue.waited, w.tried = f.now-w.since, true
-		if f.try(w) {
+		if chore := isChore(&w.entry); chore && f.tryChore(w) || !chore && f.try(w) {
 			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
 			l.waiters[l.next] = nil
 			cite(f.cited, &w.entry)

@@ -13,17 +13,13 @@ import (
 // what its own app holds. It is part of the arc's state: copies, scrubs and crashes treat it as they do the keys.
 //
 // It lies at the arc's start, and so cannot be divided at a split. Each new arc, and each that comes from older rules,
-// builds its own, a slice in each block, and then deletes its ancestors'. A head has an entry exactly if the
+// builds its own, a slice in each chore, and then deletes its ancestors'. A head has an entry exactly if the
 // build's cursor has passed it.
 
 var indexed = []byte{1}
 
 func loadIndexBuild(state kv.Reader, arc ring.Arc) (build recount, stored []byte) {
-	stored = state.Get(indexBuildKey(arc))
-	if decode(stored, &build.Recount); build.Depth != arc.Depth {
-		build.Recount = wire.Recount{Depth: arc.Depth}
-	}
-	return build, stored
+	return loadProgress(state, arc, indexBuildKey(arc))
 }
 
 // index is called when a head comes to be stored, or ceases to be.
@@ -74,13 +70,13 @@ func (b *block) advanceIndex() {
 	b.set(key, storedBytes(key, stored), b.encode(&build.Recount))
 }
 
-// BuildsIndex reports whether an arc has keys, and needs more blocks to index or count them.
+// BuildsIndex reports whether an arc has keys, and needs more chores to index or count them.
 func BuildsIndex(state kv.Reader, arc ring.Arc) bool {
 	defer Blame(arc)
 	build, _ := loadIndexBuild(state, arc)
-	var count recount
-	decode(state.Get(recountKey(arc)), &count.Recount)
-	return (!build.over() || !count.over()) && scanSome(state, spaceHead.in(arc), 0, nil) != nil
+	count, _ := loadRecount(state, arc)
+	listing := (&Context{Arc: arc}).lacksDue(state) && HasExpiries(state, arc)
+	return (!build.over() || !count.over() || listing) && scanSome(state, spaceHead.in(arc), 0, nil) != nil
 }
 
 // onlyHeadsOf gives a state whose scans of heads leave out other apps', if the index is ready.

@@ -106,7 +106,7 @@ func TestScansMatchAFullWalkThroughAnUpgradeAndSplits(t *testing.T) {
 						ops[len(ops)-1] = wire.Op{Kind: wire.OpDelete, Name: name}
 					}
 				}
-				a.do(ops...)
+				a.Commit(a.Vote(a.request(ops[:10]...)), chore(), a.Vote(a.request(ops[10:]...)))
 				for _, app := range apps {
 					require.Equal(t, a.headsOf(app), a.scanAll(app, nil, 1+random.Uint32N(40)))
 				}

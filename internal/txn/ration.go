@@ -44,6 +44,7 @@ func (r *ration) spent(l *lane, now time.Duration) bool {
 func (p *Pool) Pace(took, fastest time.Duration) {
 	r := &p.ration
 	p.fastest = fastest
+	p.chores.certified(took - fastest)
 	switch extra, allowed := took-fastest, max(briskBlock, briskTrips*fastest); {
 	case extra > allowed && r.largest >= leastRation:
 		r.bytes = max(int(float64(r.largest)*float64(allowed)/float64(extra)), leastRation)

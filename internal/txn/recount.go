@@ -4,11 +4,12 @@ import (
 	"bytes"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An app's count cannot be divided at a split, since nothing says where its keys lie. So each new arc
-// counts its apps afresh, a slice in each block. Writes behind the cursor keep the counts exact. Those
+// counts its apps afresh, a slice in each chore. Writes behind the cursor keep the counts exact. Those
 // ahead of it are counted apart until the end, so that meanwhile an app can add no more than its share.
 
 // recount is a working copy of the arc's wire.Recount.
@@ -19,14 +20,24 @@ func (r *recount) over() bool { return r.passed([]byte{'d', byte(spaceMemo + 1)}
 
 func (r *recount) passed(key []byte) bool { return bytes.Compare(key, r.Cursor) < 0 }
 
+// loadProgress ignores that of the arc's parent.
+func loadProgress(state kv.Reader, arc ring.Arc, key []byte) (r recount, stored []byte) {
+	stored = state.Get(key)
+	if decode(stored, &r.Recount); r.Depth != arc.Depth {
+		r.Recount = wire.Recount{Depth: arc.Depth}
+	}
+	return r, stored
+}
+
+func loadRecount(state kv.Reader, arc ring.Arc) (recount, []byte) {
+	return loadProgress(state, arc, recountKey(arc))
+}
+
 // advanceRecount counts one more slice, unless the recount is over.
 func (b *block) advanceRecount() {
+	var value []byte
 	r, key := &b.recount, recountKey(b.Arc)
-	value := b.layer.Get(key)
-	if decode(value, &r.Recount); r.Depth != b.Arc.Depth {
-		r.Recount = wire.Recount{Depth: b.Arc.Depth}
-	}
-	if r.over() {
+	if *r, value = loadRecount(&b.layer, b.Arc); r.over() {
 		return
 	}
 	end := b.layer.work + CensusBytes

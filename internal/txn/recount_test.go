@@ -64,6 +64,7 @@ func TestARecountIsExactWhateverIsWrittenMeanwhile(t *testing.T) {
 	a := testArc{whole.Split()[0], whole.requests}
 	for i := range 20 {
 		a.do(remove(a.NameIn(lower, i)), remove(a.NameIn(lower, 20+i)), put(a.NameIn(lower, 100+i), value))
+		a.Commit(chore())
 	}
 	keys := 80
 	for resultOf(a.vote(a.request(put(a.NameIn(lower, 100+keys), value)))).Verdict == wire.VerdictCommitted {
