@@ -55,4 +55,5 @@ func (l *Log) makeRoot(b *Block, cert *wire.Cert, staged bool) {
 	}
 	l.root, l.pending = b, survivors
 	l.applied = append(l.applied[max(len(l.applied)-maxUncommitted, 0):], b.Hash)
+	l.datings = append(l.datings[max(len(l.datings)-maxUncommitted, 0):], b.dating())
 }

@@ -59,7 +59,7 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 	r := c.routeTo(cohort)
 	r.servedBy(from)
 	for _, x := range matches {
-		r.sawAnswer(x.errand.query, &m.Answers[x.item].Answer)
+		r.sawAnswer(x.errand.query, &m.Answers[x.item].Answer, &m.Vote)
 		r.keepPromise(x.errand, r.seatOf(from), &m.Answers[x.item].Answer)
 	}
 	r.flows[kindRead].provedBy(r.seatOf(from), r.leader())

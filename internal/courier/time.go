@@ -34,7 +34,6 @@ func (c *Courier) AskTime(at ring.Position, done func(Delivery)) *Errand {
 }
 
 func (r *route) takeTime(m *wire.Located) {
-	defer r.endAsking()
 	r.shown.Asked = r.shown.Asked || m.Holds
 	if m.Time != nil {
 		r.takeShown(m.Time)
@@ -44,8 +43,8 @@ func (r *route) takeTime(m *wire.Located) {
 func (r *route) takeShown(cert *wire.Cert) {
 	c := r.courier
 	later := cert.Vote.RunTime() > r.shown.Time
-	// One that follows no read may be of another history, and must not take the place of what the client knows.
-	wanted := (c.asking[r] || c.client && r.seen.Height == 0) && cert.Vote.Committed() > r.seen.Committed.Height
+	// It may be of another history, and must not take the place of what the client knows.
+	wanted := c.client && r.seen.Height == 0 && cert.Vote.Committed() > r.seen.Committed.Height
 	if !later && !wanted || r.cohort.CheckCert(c.trust, cert) != nil {
 		return
 	}

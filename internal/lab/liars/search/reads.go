@@ -37,6 +37,9 @@ func readByHand(w *world, d dice) {
 			continue
 		}
 		vote := &wire.ReadVote{Cohort: e.ID, Block: named.Vote.Block, Answers: merkle.New([]wire.Hash{answer.Hash()}).Root(), Count: 1}
+		if b := e.run(w, named.Vote.Block); b != nil {
+			vote.Dating = wire.Dating{Height: b.Height, Since: b.Round.TermStart(b.Height), Time: b.Time, Opening: b.Outcome().Opening}
+		}
 		if len(e.gather(w, lineage.PurposeRead, vote, ballots)) < e.Quorum() {
 			continue
 		}
