@@ -1,0 +1,76 @@
+# Where a peer's and a client's CPU goes
+
+40,000 peers fit the lab's 2,048 cores only if a peer takes 22 ms of CPU a second, and a client 1 ms a request. On 64 hosts they took [51 and 4](target-with-wide-arcs.md). This is the profile that says what to take first.
+
+## Method
+
+`target-280s` without its faults, hot keys and histories, on 80 real peers in two arcs, with four cores of a 2.8 GHz Xeon that other work shared. `perf record -e cpu-clock -g` sampled every process for 20 s, kernel included. It is one run, at cbb1196b with the first change below.
+
+## Peers: 23 ms/s
+
+A voter took 38 ms/s, a coordinator 137, and a peer with no vote 4. Rows overlap where one calls another.
+
+| Share, % | What | Floor, and what would reach it |
+|--:|---|---|
+| 15 | checking the arc's own certificates, about 18 a second | 32 µs a signature is the library's floor. Only fewer blocks, or codes in place of signatures, would cut it |
+| 5 | checking other arcs' certificates | |
+| 4 | checking clients' signatures | |
+| 13 | system calls of all kinds | |
+| 8 | allocating, and 3 more collecting | |
+| 7 | sleeping and waking | |
+| 7 | running blocks, half of it in the store's lookups | |
+| 6 | standbys' blocks | one certificate for many blocks |
+| 5 | sending packets | |
+| 4.5 | reads | |
+| 4.4 | syncs | |
+| 3 | the lab's delay line | it is off on separate hosts |
+| 2 | the store's size, asked again for every chain | |
+
+No row is large, and most of a voter's cost is paid for each beat, whatever that carries.
+
+## Clients: 1.9 ms a request
+
+| Share, % | What |
+|--:|---|
+| 27 | signatures: answers 12, receipts 5, a certified time 5 and lineages 4 |
+| 13 | system calls |
+| 13 | allocating and collecting |
+| 12 | handshakes, which were 30 |
+| 9 | sleeping and waking |
+| 3 | reading the peers' samples, which is the lab's |
+
+## Key agreement
+
+X25519 was 28% of the clients' CPU. The Noise library calls `x/crypto`, which works out the private key's public half anew for every agreement. We also paid for one more agreement in each handshake, only to refuse a key of small order before the library saw it.
+
+| µs | An agreement | A fresh key |
+|---|--:|--:|
+| `x/crypto` | 163 | 163 |
+| curve25519-voi | 87 | **19** |
+| CIRCL, with its assembly | **53** | 36 |
+
+So a fresh key comes from voi, and an agreement from CIRCL on amd64 and from voi elsewhere. A key of small order now gives zeros, as Noise's specification advises, which makes the extra agreement needless.
+The dialling end's five agreements and one key took 980 µs, and its four and one now take 230. Agreements fell from 21% of the clients' CPU to 6.5%. A request went from 2.29 ms to 1.90, though on 128 peers and then 80.
+
+## Signatures have no cheaper check
+
+| µs a signature | |
+|---|--:|
+| one alone | 51 |
+| 13 in a batch, with keys that are cached; that are not | 32; 40 |
+| 104 in a batch | 29 |
+
+We had guessed that tables for a cohort's 19 keys would halve this. Two fixed-base products take 24 µs and unpacking the signature 7, so they gain nothing. Larger batches gain a tenth.
+
+## Beside etcd
+
+With 13 peers on two cores, in shares of the peers' CPU:
+
+| Puts | % | Gets | % |
+|---|--:|---|--:|
+| the store: compaction and flushes 13, lookups 10, the log 6, memory tables 4 | 33 | hashing answers, and their tree | 23 |
+| signatures | 11 | looking values up | 19 |
+| hashing | 9.5 | reading and decoding rounds | 13 |
+| encoding blocks again | 6 | signatures | 7 |
+
+Every voter hashes each answer's whole value, though a round has many equal ones under Zipf's law. A stored digest would spare that.
