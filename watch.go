@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/local"
 )
 
 // Watch yields a key's proved state, found or not, and then each later state that it sees. Voters say when the key
@@ -18,7 +19,11 @@ func (c *Client) Watch(ctx context.Context, key string) iter.Seq2[Result, error]
 // WatchGroup yields a group's changes since a cursor: the first page at once, even if it is empty, and then each as it comes.
 // In all else it is like Watch.
 func (c *Client) WatchGroup(ctx context.Context, group, cursor string) iter.Seq2[Changes, error] {
-	return follow(ctx, c, unsharedPage, func(tell func(Changes, error)) *client.Watcher {
+	return c.watchGroup(ctx, group, cursor, func(page Changes) Changes { return local.HideMarkers(unsharedPage(page)) })
+}
+
+func (c *Client) watchGroup(ctx context.Context, group, cursor string, own func(Changes) Changes) iter.Seq2[Changes, error] {
+	return follow(ctx, c, own, func(tell func(Changes, error)) *client.Watcher {
 		return c.core.WatchGroup(group, cursor, c.timeout, tell)
 	})
 }

@@ -39,11 +39,15 @@ type Written struct {
 	Receipt   *Receipt
 }
 
-func (c *Client) write(ctx context.Context, txn Txn, options []WriteOption) (Written, error) {
+func withOptions(txn Txn, options []WriteOption) Txn {
 	for _, option := range options {
 		option(&txn)
 	}
-	reply, err := c.Do(ctx, txn)
+	return txn
+}
+
+func (c *Client) write(ctx context.Context, txn Txn, options []WriteOption) (Written, error) {
+	reply, err := c.Do(ctx, withOptions(txn, options))
 	if err != nil {
 		return Written{}, err
 	}

@@ -1,0 +1,149 @@
+package local
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+)
+
+const (
+	// A key that a queued write changes shows a provisional version, which has this bit, the write's id and the op's place in it.
+	provisional = 1 << 63
+	placeBits   = 12
+	// maxRecent is how many saved writes' provisional versions still count. An older one fails its check.
+	maxRecent = 1024
+)
+
+// outbox is the writes that a copy has been given, and what has become of them.
+type outbox struct {
+	// marker is the id in the name of the copy's marker.
+	marker string
+	// turn is the number of the last record that began or ended a flight, or named a marker. What a sender has
+	// learnt of the marker holds only within one turn.
+	turn uint64
+	last uint64
+	// writes are in the order of their ids. The first saved of them have been applied, and wait for the table to show it.
+	writes  []write
+	saved   int
+	clashes []write
+	flight  *flight
+	recent  []savedAt
+}
+
+// savedAt has the version that a write's first op gave.
+type savedAt struct{ id, version uint64 }
+
+type write struct {
+	id     uint64
+	txn    client.Txn
+	queued time.Time
+	// refusal is set in a clash.
+	refusal refusal
+}
+
+type refusal struct {
+	Code    client.Code
+	Message string
+}
+
+func (r *refusal) code(c *codec) {
+	c.text((*string)(&r.Code))
+	c.text(&r.Message)
+}
+
+func (w *write) code(c *codec) {
+	c.uint(&w.id)
+	codeTxn(&w.txn, c)
+	c.time(&w.queued)
+	w.refusal.code(c)
+}
+
+// flight is the first waiting writes, which may have been sent. They go as one transaction, which checks and changes the marker.
+type flight struct {
+	id string
+	// through is the id of its last write, and version the marker's that it checks.
+	through, version uint64
+	sendings         int
+}
+
+func (f *flight) code(c *codec) {
+	c.text(&f.id)
+	c.uint(&f.through)
+	c.uint(&f.version)
+	integer(c, &f.sendings)
+}
+
+// landing ends any flight, and settles the waiting writes up to an id. Unless it is a refusal, they were applied.
+type landing struct {
+	through uint64
+	// version is the one that they left the marker at.
+	version uint64
+	refusal refusal
+}
+
+func (l *landing) code(c *codec) {
+	c.uint(&l.through)
+	c.uint(&l.version)
+	l.refusal.code(c)
+}
+
+func (o *outbox) waiting() []write { return o.writes[o.saved:] }
+
+func upTo(writes []write, id uint64) []write {
+	n, _ := slices.BinarySearchFunc(writes, id+1, func(w write, id uint64) int { return cmp.Compare(w.id, id) })
+	return writes[:n]
+}
+
+func (o *outbox) land(l *landing) {
+	landed := upTo(o.waiting(), l.through)
+	if o.flight, o.last = nil, max(o.last, l.through); l.refusal.Code != "" {
+		for _, w := range landed {
+			w.refusal = l.refusal
+			o.clashes = append(o.clashes, w)
+		}
+		o.writes = slices.Delete(o.writes, o.saved, o.saved+len(landed))
+		return
+	}
+	version := l.version // the marker's op was the last
+	for _, w := range slices.Backward(landed) {
+		for i := range w.txn.Ops {
+			version -= client.VersionsTaken(&w.txn.Ops[i])
+		}
+		o.recent = append(o.recent, savedAt{w.id, version})
+	}
+	news := o.recent[len(o.recent)-len(landed):]
+	o.saved += len(landed)
+	for i := range o.waiting() {
+		resolve(o.waiting()[i].txn.Checks, news)
+	}
+	o.recent = o.recent[max(0, len(o.recent)-maxRecent):]
+}
+
+// resolve gives checks the real versions in place of the provisional ones of some saved writes. Any other stays, and fails.
+func resolve(checks []client.Check, saved []savedAt) {
+	for i, check := range checks {
+		if check.Version == nil || *check.Version&provisional == 0 {
+			continue
+		}
+		id, place := *check.Version&^provisional>>placeBits, *check.Version&(1<<placeBits-1)
+		if j := slices.IndexFunc(saved, func(s savedAt) bool { return s.id == id }); j >= 0 {
+			checks[i].Version = new(saved[j].version + place)
+		}
+	}
+}
+
+// retire forgets the saved writes up to an id.
+func (o *outbox) retire(id uint64) {
+	n := len(upTo(o.writes[:o.saved], id))
+	o.writes, o.saved = slices.Delete(o.writes, 0, n), o.saved-n
+}
+
+// lastSaved is 0 if none waits to be retired.
+func (o *outbox) lastSaved() uint64 {
+	if o.saved == 0 {
+		return 0
+	}
+	return o.writes[o.saved-1].id
+}
