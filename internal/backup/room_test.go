@@ -56,10 +56,10 @@ func TestSmallKeysThatFillAQuotaAreRestoredUnderIt(t *testing.T) {
 	const keys, keyBytes = 2000, 96
 	synctest.Test(t, func(t *testing.T) {
 		arc := txntest.NewRing(t).NewArc(ring.Arc{})
-		for i := range 4 { // as much as 22,000 more keys would leave to remember
+		for i := range 4 { // as much as 48,000 more keys would leave to remember
 			name := arc.NameIn(ring.Arc{}, 0)
 			arc.Commit(arc.Vote(wire.Txn{App: arc.Grant.Card.App, ID: txntest.ID(-i), Born: arc.Time, Deadline: arc.Time, Ops: []wire.Op{
-				{Kind: wire.OpPut, Name: name, Value: make([]byte, 1_000_000)}, {Kind: wire.OpGet, Name: name}, {Kind: wire.OpDelete, Name: name},
+				{Kind: wire.OpPut, Name: name, Value: make([]byte, 1_026_000)}, {Kind: wire.OpGet, Name: name}, {Kind: wire.OpDelete, Name: name},
 			}}))
 		}
 		arc.Become(arc.Grant.Card.App, keys*keyBytes)

@@ -124,7 +124,9 @@ func (f *Finisher) Committed(results []wire.Result) {
 			f.swept = true
 			f.tidyAlarm.Within(lookEvery)
 		}
-		f.reaper.expect(txn.SoonestExpiry(result))
+		if f.reaper.expect(txn.SoonestExpiry(result)); result.Ticket.Step == wire.StepVote {
+			f.reaper.busyUntil = f.host.Elapsed() + grace
+		}
 		if result.Verdict == wire.VerdictFull || result.Verdict.Yes() && txn.HoldValues(result.Ops) {
 			f.keepTicking()
 		}

@@ -21,6 +21,8 @@ type reaper struct {
 	slices    int
 	restUntil time.Duration
 	delivery  errand
+	// busyUntil is how long after its last write the arc is taken to have more.
+	busyUntil time.Duration
 }
 
 func (r *reaper) start(f *Finisher) {
@@ -44,6 +46,7 @@ func (r *reaper) expect(due wire.Time) {
 func (r *reaper) work() {
 	f := r.of
 	r.cancel()
+	r.search.Gentle = f.host.Elapsed() < r.busyUntil
 	now := wire.TimeOf(f.host.Now())
 	ops := r.search.Advance(f.state, f.arc, wire.Clocks{Slow: now.Add(-r.leeway), Fast: now.Add(r.leeway)}, txn.RunSteps)
 	if len(ops) == 0 {

@@ -53,6 +53,11 @@ func Check(layer *kv.Layer, at Context, entries []wire.Entry) (Effect, error) {
 
 // isNewer clears the fields that these rules had, so that it finds any which is added later.
 func isNewer(e wire.Entry) bool {
+	for i := range e.Signed.Txns {
+		if slices.ContainsFunc(e.Signed.Txns[i].Ops, func(op wire.Op) bool { return op.Apart != 0 }) {
+			return true
+		}
+	}
 	e.Step, e.Evidence = 0, nil
 	e.Signed.Grant, e.Signed.Bodies, e.Signed.Signature, e.Signed.Txns = wire.Grant{}, nil, wire.Signature{}, nil
 	return !bytes.Equal(wire.Bytes(&e), wire.Bytes(new(wire.Entry)))

@@ -250,6 +250,8 @@ func (s testSeat) Base() wire.Base {
 	return wire.Base{Cohort: s.arc.ID, Height: 1000, Time: 1_000_000, Tally: wire.Tally{Bytes: s.arc.bytes}}
 }
 
+func (s testSeat) Passing() uint64 { return 0 }
+
 func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, !s.arc.uncounted
 }

@@ -16,6 +16,8 @@ type Seat interface {
 	// until its coordinator has called TakeCensus.
 	Halves() (sizes [2]uint64, ok bool)
 	TakeCensus()
+	// Passing is the bytes of request ids, and of whatever else goes by itself.
+	Passing() uint64
 	Coordinator() wire.Key
 	// Recovered is whether the seat has learned, since this peer started, where the arc stands.
 	Recovered() bool

@@ -37,7 +37,7 @@ func (a *arcState) shouldSplit() bool {
 	if a.cohort.Arc.Depth >= ring.MaxDepth || a.expectsReturn() {
 		return false
 	}
-	large, cramped := bytes > SplitBytes(settings), a.cramped()
+	large, cramped := bytes > SplitBytes(settings) && bytes > SplitBytes(settings)+a.seat.Passing(), a.cramped()
 	counts := large || a.spans(settings.ArcPeers, censusShare)
 	if !counts && !cramped {
 		return false

@@ -31,6 +31,11 @@ func (r *Replica) halvesAfter(b *blocklog.Block) (sizes [2]uint64, ok bool) {
 	return sizes, ok
 }
 
+// Passing is the part of the arc's bytes that goes by itself.
+func (r *Replica) Passing() uint64 {
+	return txn.Passing(r.log.StateAfter(r.log.Root()), r.cohort.Arc.Arc)
+}
+
 // TakeCensus has a coordinator's next blocks count the halves of a large arc.
 func (r *Replica) TakeCensus() {
 	if r.Leading() && r.log.Root().Tally.Bytes > txn.CensusBytes {

@@ -81,8 +81,11 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 	for i := range entries {
 		entry := &entries[i]
 		for j := range entry.Signed.Txns {
-			if b.proposed && b.overfull() || !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
+			if b.proposed && b.overfull() {
 				return Effect{}, ErrTooMuchWork
+			}
+			if !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
+				return Effect{}, ErrWithheld
 			}
 		}
 	}
@@ -113,7 +116,7 @@ func (b *block) exhausted() bool {
 }
 
 // step runs one transaction of an entry. Given a queue, it instead leaves a vote that meets a
-// conflict undone, changes nothing, and reports false.
+// conflict undone, changes nothing, and reports false. A proposed block does so with one that lacks its values.
 func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *queue) bool {
 	b.result = wire.Result{
 		Ticket: wire.Ticket{Body: body, Step: entry.Step},

@@ -57,7 +57,7 @@ func sizeOf(head *wire.Head) int64 {
 	if head.Kind == wire.KindAbsent {
 		return 0
 	}
-	return KeyFootprint(len(head.Label)+len(head.Value)) + head.ItemBytes
+	return KeyFootprint(len(head.Label)+valueBytes(head)) + head.ItemBytes
 }
 
 // KeyFootprint is what a key counts for against limits, given the bytes of its sealed name and value.
@@ -135,7 +135,7 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 	head.Version, c.dirty = stamp, true
 	switch op.Kind {
 	case wire.OpPut:
-		head.Value = op.Value
+		head.Value, head.Apart = op.Value, 0
 	case wire.OpAdd:
 		sum := head.Number + op.Amount
 		if (sum < head.Number) != (op.Amount < 0) || op.Min != nil && sum < *op.Min || op.Max != nil && sum > *op.Max {

@@ -22,7 +22,7 @@ var censusOver = []byte{'d' + 1}
 func advanceCensus(state kv.Reader, arc ring.Arc, tally *wire.Tally) {
 	room := CensusBytes
 	for _, within := range Ranges(arc.Halves()[1]) {
-		if bytes.Compare(tally.Census, within.End) >= 0 {
+		if bytes.Compare(tally.Census, within.End) >= 0 || space(within.Start[1]) == spaceValue {
 			continue
 		}
 		if bytes.Compare(tally.Census, within.Start) > 0 {
@@ -35,7 +35,9 @@ func advanceCensus(state kv.Reader, arc ring.Arc, tally *wire.Tally) {
 				return false
 			}
 			room -= storedBytes(key, value)
-			tally.Upper += uint64(storedBytes(key, value))
+			if tally.Upper += uint64(storedBytes(key, value)); space(key[1]) == spaceHead {
+				tally.Upper += uint64(apartBytes(key, decodeHead(value)))
+			}
 			return true
 		})
 		if stopped {
@@ -55,7 +57,9 @@ func (b *block) takeCensus() {
 // count records that a key has grown or shrunk.
 func (b *block) count(key []byte, growth int) {
 	grow := func(total *uint64) { *total = uint64(max(0, int64(*total)+int64(growth))) }
-	grow(&b.Tally.Bytes)
+	if grow(&b.Tally.Bytes); space(key[1]) == spaceValue && len(b.Tally.Census) > 0 {
+		key = spaceHead.twin(key) // a census counts it with its head
+	}
 	if bytes.Compare(key, b.Tally.Census) < 0 && halfOf(b.Arc, positionOf(key)) == 1 {
 		grow(&b.Tally.Upper)
 	}

@@ -126,7 +126,7 @@ func (p *changePage) take(key []byte, entry kv.Change) bool {
 	switch {
 	case !ok:
 	case c.head.Kind != wire.KindAbsent:
-		p.add(listedOf(c.name, &c.head, p.op))
+		p.add(listedOf(p.state, c.key, &c.head, p.op))
 	case space(entry.Key[1]) == spaceTombstone:
 		p.add(wire.Listed{Name: c.name, Label: entry.Value[8:]})
 	}
@@ -137,7 +137,7 @@ func (p *changePage) take(key []byte, entry kv.Change) bool {
 func (p *changePage) takeUnlogged(group []byte) bool {
 	c, ok := p.settled(append(spaceHead.inGroup(group), p.op.Name.Group[:]...))
 	if ok && c.head.Version != p.op.Awaits {
-		p.add(listedOf(c.name, &c.head, p.op))
+		p.add(listedOf(p.state, c.key, &c.head, p.op))
 	}
 	return ok
 }

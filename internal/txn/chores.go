@@ -70,7 +70,7 @@ func (c *chores) certified(slowedBy time.Duration) { c.cost, c.inFlight = max(c.
 // tryChore is try, within the block's allowance.
 func (f *filling) tryChore(w *waiter) bool {
 	before := f.layer.work
-	if f.choreRoom <= 0 && f.now-w.since < longestRest || !f.try(w) {
+	if f.choreRoom <= 0 && (f.hasChores || f.now-w.since < longestRest) || !f.try(w) {
 		return false
 	}
 	f.choreRoom, f.hasChores = f.choreRoom-(f.layer.work-before), true

@@ -95,6 +95,6 @@ func (b *block) ageValues(key []byte) {
 	value = b.encode(m)
 	now := staleOf(key, value, m)
 	b.set(key, old.stored, value)
-	b.chargeOverhead(idOf(key, 0), int64(now.stored-old.stored))
+	b.chargeMemo(key, now.stored-old.stored, 0)
 	b.chargeRent(key, now.rent-old.rent)
 }

@@ -57,6 +57,7 @@ func TestAnAppGrowsPastNoShareDuringARecount(t *testing.T) {
 	for i := range 20 {
 		whole.do(put(whole.NameIn(lower, i), value))
 	}
+	whole.addBallast(lower, 10)
 	a := testArc{whole.Split()[0], whole.requests}
 	require.False(t, resultOf(a.vote(a.request(put(a.NameIn(lower, 20), value)))).Verdict.Yes(), "the app has grown past its share")
 }

@@ -117,10 +117,11 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 		}
 		f.queue.waited, w.tried = f.now-w.since, true
 		if chore := isChore(&w.entry); chore && f.tryChore(w) || !chore && f.try(w) {
-			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
+			entry, saved := f.lightened(w)
+			f.entries, f.bytes, f.held = Pack(f.entries, entry), f.bytes+bytes-saved, f.held+w.held
 			l.waiters[l.next] = nil
 			cite(f.cited, &w.entry)
-			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held + groupBytes(&w.entry)
+			l.taken += entry.Signed.Txns[0].Msgsize() - w.held + groupBytes(&w.entry)
 			p.forget(l, w)
 		}
 	}

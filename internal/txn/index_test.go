@@ -113,6 +113,7 @@ func TestScansMatchAFullWalkThroughAnUpgradeAndSplits(t *testing.T) {
 			}
 		}
 		a.Rules = 5
+		a.addBallast(ring.Arc{}, 16)
 		churn(60)
 		a.Upgrade()
 		for _, blocks := range []int{12, 1, 12, 12} { // one split comes in mid-build
@@ -132,7 +133,7 @@ func TestScansMatchAFullWalkThroughAnUpgradeAndSplits(t *testing.T) {
 		require.False(t, txn.BuildsIndex(a.State, a.Context.Arc))
 		entries := 0
 		a.State.Scan(kv.Prefixed(binary.BigEndian.AppendUint64([]byte("dn"), uint64(a.Context.Arc.Start))), func(_, _ []byte) bool { entries++; return true })
-		require.Len(t, slices.Concat(a.headsOf(apps[0]), a.headsOf(apps[1]), a.headsOf(apps[2])), entries, "no ancestor's entry is left")
+		require.Len(t, slices.Concat(a.headsOf(apps[0]), a.headsOf(apps[1]), a.headsOf(apps[2]), a.headsOf(ballastApp)), entries, "no ancestor's entry is left")
 
 		a.Become(apps[1], 0)
 		before, label := a.headsOf(apps[1]), a.pin(1)

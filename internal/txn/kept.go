@@ -8,7 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A pin keeps a copy of each head and list item before its first change. The copies count as the app's
+// A pin keeps a copy of each head, value and list item before its first change. The copies count as the app's
 // overhead. Writes come first: a pin that has no room for a copy ends, as does one that leaves a write none.
 
 const (
@@ -27,7 +27,7 @@ func newerItem(key []byte, pin *wire.Pin) bool {
 
 // keepForPins is called before any stored key changes.
 func (b *block) keepForPins(key []byte) {
-	if s := space(key[1]); s != spaceHead && s != spaceItem {
+	if s := space(key[1]); s != spaceHead && s != spaceItem && s != spaceValue {
 		return
 	}
 	all := b.pinsOf(idOf(key, 0))
@@ -39,7 +39,7 @@ func (b *block) keepForPins(key []byte) {
 		at := append(keptPrefix(b.Arc, pin), key...)
 		var old []byte
 		if b.layer.Get(at) == nil {
-			if old = b.layer.Get(key); old == nil {
+			if old = b.layer.Get(key); old == nil && space(key[1]) != spaceValue {
 				old = b.encode(&wire.Head{})
 			}
 		}
@@ -61,7 +61,7 @@ func (b *block) keepForPins(key []byte) {
 func (b *block) roomToKeep(all *pins, pin *wire.Pin, more int64) bool {
 	kept, u := all.keptBytes()+more, b.usageOf(all.app)
 	inQuota := pin.Quota == 0 || u.keyBytes()+u.overhead.Bytes+more <= pin.Quota
-	return (kept <= smallKept || kept <= maxKept && inQuota && !b.Full) && (more == 0 || b.layer.work < 4*blockWork)
+	return (kept <= smallKept || kept <= maxKept && inQuota && !b.Full) && (more == 0 || b.layer.work < 5*blockWork/2)
 }
 
 func (all *pins) keptBytes() (bytes int64) {

@@ -25,11 +25,12 @@ const (
 	spaceHead      space = 'k' // app, name: wire.Head
 	spaceExpiry    space = 'l' // app, name: the expiry of a key that has one
 	spaceIndex     space = 'n' // the arc's depth, app, the key's position, name: nothing
-	spaceOverhead  space = 'o' // app: wire.Overhead; see also tombstoneCountKey
+	spaceOverhead  space = 'o' // app: wire.Overhead; see also forgivenKey and tombstoneCountKey
 	spaceUsage     space = 'q' // app: wire.Usage; see also lentKey, owedKey, debtorKey, debtKey and restedKey
 	spaceMemo      space = 'r' // app, request id: wire.Memo; see also sharedMarkKey
 	spaceIntent    space = 't' // deadline, body: wire.Signed, or a marker
 	spaceUpkeep    space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also indexBuildKey, pinsKey and keptPrefix
+	spaceValue     space = 'v' // app, name: a value that is stored apart
 	spaceGarbage   space = 'x' // app, name: the id up to which a list's items await deletion
 )
 
@@ -38,7 +39,7 @@ const (
 const spaceLoan = spaceErasures
 
 // spaces is in key order.
-var spaces = []space{spaceTombstone, spaceChange, spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceExpiry, spaceIndex, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
+var spaces = []space{spaceTombstone, spaceChange, spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceExpiry, spaceIndex, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceValue, spaceGarbage}
 
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}
@@ -134,6 +135,8 @@ func sharedMarkKey(p ring.Position, app wire.ID, member wire.ShortID) []byte {
 
 func expiryKey(head []byte) []byte { return spaceExpiry.twin(head) }
 
+func valueKey(head []byte) []byte { return spaceValue.twin(head) }
+
 func garbageKey(head []byte) []byte { return spaceGarbage.twin(head) }
 
 // inGroup is the start of this space's keys for the group of a stored key.
@@ -176,6 +179,8 @@ func indexKey(arc ring.Arc, app wire.ID, head []byte) []byte {
 func usageKey(half ring.Arc, app wire.ID) []byte { return spaceUsage.key(half.Start, app) }
 
 func overheadKey(arc ring.Arc, app wire.ID) []byte { return spaceOverhead.key(arc.Start, app) }
+
+func forgivenKey(arc ring.Arc, app wire.ID) []byte { return append(overheadKey(arc, app), 0) }
 
 // tombstoneCountKey has the arc's depth, and the bytes of an app's tombstones since the arc began.
 func tombstoneCountKey(arc ring.Arc, app wire.ID) []byte {

@@ -75,7 +75,7 @@ func TestPastItsBudgetAMemberIsToldFullAndItsRefusalsTakeNoRoom(t *testing.T) {
 	a, group := newArc(t, ring.Arc{}), wire.ID{1}
 	ada := a.member(1)
 	a.do(ada.mayWrite(group, 1<<20))
-	for range 1200 {
+	for range 3000 {
 		a.expectBy(wire.VerdictCommitted, ada, ada.page(group, 0, 20))
 	}
 	a.do(ada.mayWrite(group, 2000))
@@ -158,7 +158,7 @@ func TestMembersCountsAreWhatTheRecordsComeToThroughSplitsAndGrants(t *testing.T
 			blob, bytes := value[1:], 72+len(value)
 			if head := new(wire.Head); key[1] == 'k' {
 				require.NoError(t, wire.Parse(value, head))
-				if blob, bytes = head.Label, 96+len(head.Label)+len(head.Value); head.Kind == wire.KindValue {
+				if blob, bytes = head.Label, 96+len(head.Label)+max(len(head.Value), int(head.Apart)); head.Kind == wire.KindValue {
 					blob = head.Value
 				}
 			}

@@ -23,7 +23,9 @@ func (a testArc) check(entries ...wire.Entry) error {
 func TestVotersRefuseABlockThatGoesOnTooLong(t *testing.T) {
 	a := newArc(t, ring.Arc{})
 	x := a.NameIn(ring.Arc{}, 0)
+	a.Rules = 7 // which keep it in the head
 	a.do(put(x, megabyte))
+	a.Upgrade()
 	batch := make([]wire.Txn, txn.MaxBatch)
 	for i := range batch {
 		batch[i] = a.request(add(x, 1)) // reads the value, to find it of the wrong kind

@@ -16,7 +16,8 @@ import (
 
 const (
 	// RunSteps is the most keys that one chore looks at. That many small ones are half of a block's work.
-	RunSteps = 2048
+	RunSteps    = 2048
+	gentleSteps = RunSteps / 8
 	// runGap is how many live keys a run passes over, sooner than end.
 	runGap = 16
 )
@@ -141,7 +142,9 @@ type ExpirySearch struct {
 	Cursor []byte
 	// Soonest is the earliest expiry that it has seen, or 0.
 	Soonest wire.Time
-	runs    []wire.Op
+	// Gentle makes its chores short, for an arc whose requests would wait for them.
+	Gentle bool
+	runs   []wire.Op
 	// steps is the length of all the runs, and gap the keys seen since the last one's end.
 	steps, gap int
 }
@@ -149,7 +152,9 @@ type ExpirySearch struct {
 // Advance looks at some more keys. It gives a chore's ops once it has enough for one, or is at the end.
 func (s *ExpirySearch) Advance(state kv.Reader, arc ring.Arc, clocks wire.Clocks, steps int) (chore []wire.Op) {
 	defer Blame(arc)
-	full := func() bool { return len(s.runs) == MaxOps || s.steps+runGap >= RunSteps }
+	full := func() bool {
+		return len(s.runs) == MaxOps || s.steps+runGap >= RunSteps || s.Gentle && s.steps >= gentleSteps
+	}
 	s.Cursor = scanSome(state, spaceExpiry.from(arc, s.Cursor), steps, func(key, value []byte) bool {
 		e := decodeExpiry(value)
 		if e.misdated(clocks) {

@@ -22,8 +22,11 @@ func probedBytes(m *wire.Memo, stored int) int {
 }
 
 // chargeMemo counts a memo's growth, of which probed is not for the app to bear.
-func (b *block) chargeMemo(app wire.ID, growth, probed int) {
-	b.chargeOverhead(app, int64(growth-probed))
+func (b *block) chargeMemo(key []byte, growth, probed int) {
+	app := idOf(key, 0)
+	if b.chargeOverhead(app, int64(growth-probed)); space(key[1]) == spaceMemo && !b.recount.passed(key) {
+		b.usageOf(app).forgive(int64(probed - growth)) // the recount will come to it
+	}
 	if probed != 0 {
 		b.chargeOverhead(probeAccount(app), int64(probed))
 	}

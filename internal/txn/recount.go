@@ -57,17 +57,17 @@ func (b *block) advanceRecount() {
 	b.set(key, storedBytes(key, value), b.encode(&r.Recount))
 }
 
-// countApps charges loans, used ids, keys and rent until the meter reads end, and drops the parent's counts of loans.
+// countApps charges loans, used ids, keys and rent, and forgives memos, until the meter reads end, and drops the parent's counts of loans.
 // It returns where to go on, or nil.
 func (b *block) countApps(within kv.Range, end int) (next []byte) {
-	var apps []wire.ID
 	var loans, stale []kv.Change
-	sizes := map[wire.ID]int64{}
 	next = scanSome(&b.layer, within, maxSweepSteps, func(key, value []byte) bool {
 		var size int64
 		switch s := space(key[1]); {
 		case s == spaceMemo:
-			size = rentOf(decodeMemo(value), storedBytes(key, value))
+			m := staleOf(key, value, decodeMemo(value))
+			size = m.rent
+			b.usageOf(idOf(key, 0)).forgive(int64(m.stored - m.probed))
 		case isUsedIDKey(key):
 			size = usedIDBytes
 		case isLoanKey(key):
@@ -77,11 +77,9 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 		case s == spaceHead:
 			size = sizeOf(decodeHead(value))
 		}
-		if app := idOf(key, 0); size > 0 {
-			if sizes[app] == 0 {
-				apps = append(apps, app)
-			}
-			sizes[app] += size
+		if size > 0 {
+			u := b.usageOf(idOf(key, 0))
+			u.bytes[0], u.halves[0].dirty = u.bytes[0]+size, true
 		}
 		return b.layer.work < end
 	})
@@ -90,10 +88,6 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 	}
 	for _, loan := range loans {
 		b.countLoan(loan.Key, &wire.Head{}, decodeHead(loan.Value))
-	}
-	for _, app := range apps {
-		u := b.usageOf(app)
-		u.bytes[0], u.halves[0].dirty = u.bytes[0]+sizes[app], true
 	}
 	return next
 }

@@ -61,6 +61,7 @@ func TestARecountIsExactWhateverIsWrittenMeanwhile(t *testing.T) {
 	for i := range 100 {
 		whole.do(put(whole.NameIn(lower, i), value))
 	}
+	whole.addBallast(lower, 20)
 	a := testArc{whole.Split()[0], whole.requests}
 	for i := range 20 {
 		a.do(remove(a.NameIn(lower, i)), remove(a.NameIn(lower, 20+i)), put(a.NameIn(lower, 100+i), value))
@@ -78,6 +79,9 @@ func TestUsagesAreExactOrSaySoRightAfterASplit(t *testing.T) {
 		whole, lower := newArc(t, ring.Arc{}), ring.Arc{}.Halves()[0]
 		for i := range 100 {
 			whole.do(put(whole.NameIn(lower, i), strings.Repeat("v", size)))
+		}
+		if !exact {
+			whole.addBallast(lower, 4)
 		}
 		usages, ok := txn.Usages(whole.Split()[0].State, lower)
 		require.Equal(t, exact, ok)

@@ -12,7 +12,7 @@ import (
 // sameRequest reports whether a memo is of this request. The first release's clients sent no
 // fingerprints, so a resend of one of their requests is compared without.
 func (p *part) sameRequest(m *memo) bool {
-	return m.Shape == p.shape(true) || m.Shape == p.shape(false) || m.Tag != 0 && m.Tag == p.tag()
+	return isShape(m.Shape, p.shape(true)) || isShape(m.Shape, p.shape(false)) || m.Tag != 0 && m.Tag == p.tag()
 }
 
 // shape hashes the transaction without its times and sealed bytes, which differ by route.
@@ -31,7 +31,7 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 		buf = wire.Append(buf, &checks[i])
 	}
 	for _, op := range ops {
-		op.Label, op.Value = nil, nil
+		op.Label, op.Value, op.Apart = nil, nil, 0
 		if !fingerprints && op.Kind != wire.OpAdd {
 			op.Amount = 0
 		}
@@ -64,7 +64,7 @@ const differentRequest = "the request id was used for a different request: give 
 // If another secret may have keyed them, the verdict therefore leaves the outcome open, and names that secret.
 func (p *part) refuseAsDifferent(m *memo) {
 	why, told := failure{wire.VerdictMismatch, differentRequest}, wire.OpResult{}
-	alike := m.Outline == p.outline()
+	alike := isOutline(m.Outline, p.outline())
 	if alike {
 		told.Value = bytes.Clone(m.Shape[:])
 	}
@@ -120,6 +120,6 @@ func MayBeRemembered(mismatch *wire.Result, checks []wire.Check, ops []wire.Op) 
 	if len(mismatch.Ops) == 0 || len(mismatch.Ops[0].Value) == 0 {
 		return AppliedUnder(mismatch) == unknownSecret
 	}
-	shape := shapeOf(appendShape(nil, checks, ops, true))
-	return bytes.Equal(mismatch.Ops[0].Value, shape[:])
+	told := mismatch.Ops[0].Value
+	return len(told) == idBytes && isShape(wire.ID(told), shapeOf(appendShape(nil, checks, ops, true)))
 }

@@ -125,6 +125,10 @@ func scanSome(state kv.Reader, within kv.Range, steps int, visit func(key, value
 
 // expiryOf reads a stored memo's first field, which is all that a sweep needs of most.
 func expiryOf(value []byte) wire.Time {
+	if isPacked(value) {
+		expires, _ := binary.Uvarint(value[1:])
+		return wire.Time(expires)
+	}
 	_, fields, _ := msgp.ReadArrayHeaderBytes(value) // a corrupt memo gives 0, and then fails to decode
 	expires, _, _ := msgp.ReadInt64Bytes(fields)
 	return wire.Time(expires)
@@ -132,7 +136,7 @@ func expiryOf(value []byte) wire.Time {
 
 func decodeMemo(value []byte) *wire.Memo {
 	m := new(wire.Memo)
-	decode(value, m)
+	parseMemo(value, m)
 	return m
 }
 
@@ -197,10 +201,12 @@ func SharedVotes(state kv.Reader, arc ring.Arc, cursor []byte, steps int) (votes
 	defer Blame(arc)
 	room := sweepWork
 	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) bool {
+		if room -= len(value); isPacked(value) {
+			return room > 0
+		}
 		if m := decodeMemo(value); m.Verdict == wire.VerdictCommitted && (len(m.Others) > 0 || HoldValues(m.Ops)) {
 			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Noticed: m.Noticed, Others: m.Others, Values: HoldValues(m.Ops)})
 		}
-		room -= len(value)
 		return room > 0
 	})
 	return votes, next

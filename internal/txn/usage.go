@@ -8,13 +8,20 @@ import (
 // usage is a working copy of what an app stores in the arc.
 //
 // Its keys have two counts: behind the recount's cursor, and what has been added ahead of it.
-// Its overhead is short-lived, so a split just begins that count afresh.
+// Its overhead is short-lived, so a split just begins that count afresh. What it then remembers beyond the count is forgiven, and only reported.
 type usage struct {
 	halves   [2]usageRecord
 	bytes    [2]int64
 	record   usageRecord
 	overhead wire.Overhead
+	pardon   usageRecord
+	forgiven int64
 }
+
+func (u *usage) forgive(bytes int64) { u.forgiven, u.pardon.dirty = u.forgiven+bytes, true }
+
+// wholeOverhead is exact once the recount is over.
+func (u *usage) wholeOverhead() int64 { return max(u.overhead.Bytes+u.forgiven, 0) }
 
 type usageRecord struct {
 	key    []byte
@@ -85,6 +92,10 @@ func (b *block) usageOf(app wire.ID) *usage {
 	if u.overhead.Depth != b.Arc.Depth {
 		u.overhead = wire.Overhead{}
 	}
+	var pardon wire.Usage
+	if u.pardon = load(forgivenKey(b.Arc, app), &pardon); pardon.Depth == b.Arc.Depth {
+		u.forgiven = pardon.Bytes
+	}
 	if b.usageByApp == nil {
 		b.usageByApp = map[wire.ID]*usage{}
 	}
@@ -108,6 +119,10 @@ func (b *block) saveUsages() {
 		}
 		// What was stored before the count began is given back too, and must not leave it negative.
 		o := wire.Overhead{Bytes: max(u.overhead.Bytes, 0), Reserved: max(u.overhead.Reserved, 0), Overdraft: b.whileFull(u.overhead.Overdraft)}
+		if forgiven := u.wholeOverhead() - o.Bytes; forgiven != u.forgiven {
+			u.forgive(forgiven - u.forgiven)
+		}
+		save(&u.pardon, &wire.Usage{Depth: b.Arc.Depth, Bytes: u.forgiven}, u.forgiven == 0)
 		empty := o == wire.Overhead{}
 		o.Depth = b.Arc.Depth
 		save(&u.record, &o, empty)

@@ -35,6 +35,19 @@ func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage, exact bool) 
 	return usages[:min(len(usages), wire.MaxAppUsages)], b.recount.over()
 }
 
+// Passing is the part of an arc's bytes that goes by itself within hours. Nearly all of that is request ids.
+func Passing(state kv.Reader, arc ring.Arc) (bytes uint64) {
+	defer Blame(arc)
+	b := &block{Context: Context{Arc: arc}, layer: meter{Layer: kv.NewLayer(state)}}
+	scanSome(state, kv.Prefixed(spaceOverhead.key(arc.Start)), maxSweepSteps, func(key, _ []byte) bool {
+		if app := idOf(key, 0); b.usageByApp[app] == nil {
+			bytes += uint64(b.usageOf(app).wholeOverhead())
+		}
+		return true
+	})
+	return bytes
+}
+
 // recounted counts one more slice on a copy, for an arc that has had no block yet.
 func recounted(state kv.Reader, arc ring.Arc) *block {
 	b := &block{Context: Context{Arc: arc}, layer: meter{Layer: kv.NewLayer(state)}}
@@ -51,7 +64,7 @@ func (c *Context) usageKeys(app wire.ID, op *wire.Op) [][]byte {
 		return [][]byte{alone, c.groupSizeKey(alone)}
 	}
 	halves := c.Arc.Halves()
-	return [][]byte{usageKey(halves[0], app), usageKey(halves[1], app), overheadKey(c.Arc, app), recountKey(c.Arc)}
+	return [][]byte{usageKey(halves[0], app), usageKey(halves[1], app), overheadKey(c.Arc, app), forgivenKey(c.Arc, app), recountKey(c.Arc)}
 }
 
 // tellUsage is not ok until the arc's counts are exact.
@@ -62,5 +75,5 @@ func (v *View) tellUsage(state kv.Reader, app wire.ID, op *wire.Op) (result wire
 	}
 	b := recounted(state, v.At.Arc)
 	u := b.usageOf(app)
-	return wire.OpResult{Number: u.keyBytes(), Item: uint64(u.overhead.Bytes)}, b.recount.over()
+	return wire.OpResult{Number: u.keyBytes(), Item: uint64(u.wholeOverhead())}, b.recount.over()
 }

@@ -9,7 +9,9 @@ import (
 )
 
 // Validate checks a transaction's form and size. Its error is a *Rejection.
-func Validate(t *wire.Txn) error {
+func Validate(t *wire.Txn) error { return validate(t, false) }
+
+func validate(t *wire.Txn, mayWithhold bool) error {
 	switch {
 	case len(t.Checks)+len(t.Ops) == 0:
 		return reject(wire.ReasonInvalid, "the transaction is empty: give it a check or an op")
@@ -35,6 +37,8 @@ func Validate(t *wire.Txn) error {
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)
 		case len(op.Value) > MaxValueBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a value is at most 1 MiB", i)
+		case !validApart(op, mayWithhold):
+			return reject(wire.ReasonInvalid, "op %d: its value is withheld, or cannot be hashed apart", i)
 		case !validExpiry(op):
 			return reject(wire.ReasonInvalid, "op %d: a ttl is from 1 ms to 10 years, and goes with a put, add, append, insert or expire", i)
 		case op.Newest != 0 && op.Kind != wire.OpGet && !mayTrim(op):

@@ -74,19 +74,21 @@ type headFields struct {
 	Expires, TTL Time
 	// Changed is the height of its entry in its group's change log, or 0.
 	Changed uint64
+	// Apart is the length of a value that is stored apart, of which Value is then the Stub.
+	Apart uint32
 }
 
-const headFieldCount = 14
+const headFieldCount = 15
 
-// MarshalMsg leaves out an empty Edited, Expires, TTL and Changed, which rules before 5 never set.
+// MarshalMsg leaves out an empty Edited, Expires, TTL, Changed and Apart, which rules before 5 never set.
 func (h *Head) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*headFields)(h), h.Edited == 0, h.Expires == 0, h.TTL == 0, h.Changed == 0)
+	return appendOptional(buf, (*headFields)(h), h.Edited == 0, h.Expires == 0, h.TTL == 0, h.Changed == 0, h.Apart == 0)
 }
 
-// UnmarshalMsg reads a head with or without those four.
+// UnmarshalMsg reads a head with or without those.
 func (h *Head) UnmarshalMsg(data []byte) ([]byte, error) {
-	h.Edited, h.Expires, h.TTL, h.Changed = 0, 0, 0, 0
-	if err := checkFields(data, headFieldCount-4, headFieldCount); err != nil {
+	h.Edited, h.Expires, h.TTL, h.Changed, h.Apart = 0, 0, 0, 0, 0
+	if err := checkFields(data, headFieldCount-5, headFieldCount); err != nil {
 		return data, err
 	}
 	return (*headFields)(h).UnmarshalMsg(data)

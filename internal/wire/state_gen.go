@@ -507,8 +507,8 @@ func (z Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Kind.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Kind")
@@ -558,6 +558,7 @@ func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Changed)
+	o = msgp.AppendUint32(o, z.Apart)
 	return
 }
 
@@ -699,6 +700,14 @@ func (z *headFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Apart, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -717,7 +726,7 @@ func (z *headFields) Msgsize() (s int) {
 	for za0001 := range z.Locks {
 		s += z.Locks[za0001].Msgsize()
 	}
-	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize() + msgp.Uint64Size + z.Expires.Msgsize() + z.TTL.Msgsize() + msgp.Uint64Size
+	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize() + msgp.Uint64Size + z.Expires.Msgsize() + z.TTL.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -122,6 +122,17 @@ const RestoredDate = 1
 // KeepTTL, as a put's TTL, leaves the key's expiry as it is.
 const KeepTTL Time = -1
 
+// Apart says how an op's value is hashed.
+type Apart uint8
+
+// The ways. With neither, a value is hashed as it stands.
+const (
+	// HashedApart marks a value whose Stub is hashed in its place.
+	HashedApart Apart = iota + 1
+	// Withheld marks an op that has only that stub.
+	Withheld
+)
+
 // Op is one step of a transaction, or one read of a query.
 type Op opFields
 
@@ -146,28 +157,32 @@ type opFields struct {
 	Newest uint64
 	// Awaits, in a get that stands alone, is the Pending of an earlier one. It passes the inserts that were voted on since.
 	Awaits uint64
+	Apart  Apart
 }
 
-const opFieldCount = 13
+const opFieldCount = 14
 
-// MarshalMsg leaves out an empty TTL, Until, Newest and Awaits, which rules before 6 never set.
+// MarshalMsg leaves out an empty TTL, Until, Newest, Awaits and Apart, which rules before 6 never set.
 func (o *Op) MarshalMsg(buf []byte) ([]byte, error) {
 	all, err := (*opFields)(o).MarshalMsg(buf)
-	return trimOptional(all, len(buf), o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0), err
+	return trimOptional(all, len(buf), o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0, o.Apart == 0), err
 }
 
 // UnmarshalMsg reads either form.
 func (o *Op) UnmarshalMsg(data []byte) ([]byte, error) {
-	if err := checkFields(data, opFieldCount-4, opFieldCount); err != nil {
+	if err := checkFields(data, opFieldCount-5, opFieldCount); err != nil {
 		return data, err
 	}
-	o.TTL, o.Until, o.Newest, o.Awaits = 0, 0, 0, 0
+	o.TTL, o.Until, o.Newest, o.Awaits, o.Apart = 0, 0, 0, 0, 0
 	return (*opFields)(o).UnmarshalMsg(data)
 }
 
 // Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
 func (o *Op) Msgsize() int {
-	return (*opFields)(o).Msgsize() - countOmitted(o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0)*Time(0).Msgsize()
+	if o.Apart != 0 {
+		return (*opFields)(o).Msgsize()
+	}
+	return (*opFields)(o).Msgsize() - o.Apart.Msgsize() - countOmitted(o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0)*Time(0).Msgsize()
 }
 
 // Txn is one attempt at a transaction.
@@ -215,7 +230,7 @@ func (t *Txn) UnmarshalMsg(data []byte) ([]byte, error) {
 func (t *Txn) Msgsize() int { return (*txnFields)(t).Msgsize() - countOmitted(t.Acting == nil) }
 
 // Hash is the body hash, which names the attempt everywhere.
-func (t *Txn) Hash() Hash { return Sum("txn", t) }
+func (t *Txn) Hash() Hash { return Sum("txn", t.Withholding()) }
 
 // Signed is transactions under one app signature. The signature covers Bodies, so that any
 // subset of a batch can travel, or be kept as an intent, without the rest.

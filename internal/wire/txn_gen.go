@@ -12,6 +12,34 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Apart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Apart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Apart(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Apart) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Check) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -433,8 +461,8 @@ func (z *Word) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -483,6 +511,7 @@ func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Newest)
 	o = msgp.AppendUint64(o, z.Awaits)
+	o = msgp.AppendUint8(o, uint8(z.Apart))
 	return
 }
 
@@ -640,6 +669,18 @@ func (z *opFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Apart")
+				return
+			}
+			z.Apart = Apart(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -665,7 +706,7 @@ func (z *opFields) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

@@ -43,6 +43,10 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"nor one for a loan", "txn/word.go", "op.Kind == wire.OpLend", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},
 		{"nor one for members' records", "txn/word.go", "writesRecord(op)", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},
 
+		// No stub is taken for a value.
+		{"a vote has the values that it needs", "txn/withheld.go", "p.txn.Has(wire.Withheld)", alwaysFalse, "TestNobodyCanWithholdAValueThatIsNeeded"},
+		{"only a vote withholds any", "txn/admit.go", "inBlock && entry.Step == wire.StepVote", alwaysTrue, "TestNobodyCanWithholdAValueThatIsNeeded"},
+
 		// Transactions are isolated.
 		{"locks conflict", "txn/lock.go", "conflicts(c.want.Mode, held.Mode)", alwaysFalse, "TestLocksExcludeEachOther"},
 		{"appends conflict", "txn/lock.go", "a == wire.ModeAppend", alwaysFalse, "TestLocksExcludeEachOther"},
@@ -76,7 +80,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"and never commits", "txn/vote.go", "heard.yes && verdict.No()", alwaysFalse, "TestNoEvidenceAppliesTheOpsBeforeAnUnsuitedOne"},
 		{"nor holds any amount", "txn/intent.go", "want.Delta, want.Low, want.High = 0, math.MinInt64, math.MaxInt64", skipped, "TestRandomTransfersConserveTheirSumBesideRefusedOnes"},
 		{"no length passes an insert", "txn/part.go", "c.sharesWithInserts()", alwaysFalse, "TestAWriteGivesNoLengthWhileAnotherInsertIsPending"},
-		{"earlier ttls are listed", "txn/block.go", "b.advanceDue()", skipped, "TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs"},
+		{"earlier ttls are listed", "txn/chores.go", "b.advanceDue()", skipped, "TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs"},
 		{"a recounted ttl is a change", "txn/expiry.go", "own.head.Version = b.nextStamp() - 1", skipped, "TestATTLThatIsCountedAfreshGivesItsKeyANewVersion"},
 		{"an undone leap is forgotten", "txn/expiry.go", "b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly)", alwaysFalse, "TestAShortLeapThatIsUndoneMakesNoNewDateOverdue"},
 		{"but not for a backup", "txn/expiry.go", "op.Awaits != wire.RestoredDate", alwaysTrue, "TestAnImportCannotBringAKeyBackUnderSlowClocks"},

@@ -187,9 +187,8 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 	var block wire.Block
 	require.NoError(a.T, wire.Parse(wire.Append(nil, &wire.Block{Entries: entries}), &block))
 	for _, entry := range block.Entries {
-		if entry.Step != wire.StepClock {
-			require.NoError(a.T, a.Admit(entry))
-		}
+		_, err := txn.AdmitBlock(a.Trust, a.Directory, a.Arc, []wire.Entry{entry}, a.Time)
+		require.NoError(a.T, err)
 	}
 	layer := kv.NewLayer(a.State)
 	return layer, Execute(a.Rules, layer, a.At(), entries)

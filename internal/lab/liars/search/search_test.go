@@ -47,6 +47,8 @@ func TestNoLiarKeepsATransferFromEnding(t *testing.T) { expectNothingFound(t, Tw
 
 func TestNoLiarGainsByAWord(t *testing.T) { expectNothingFound(t, Words, 40) }
 
+func TestNoLiarStoresAStubForAValue(t *testing.T) { expectNothingFound(t, Edits, 20) }
+
 func TestNoLiarKeepsHoldersBehind(t *testing.T) { expectNothingFound(t, BusySeats, 10) }
 
 func TestNoLiarSteersAVacancy(t *testing.T) { expectNothingFound(t, Vacancies, 20) }

@@ -140,6 +140,12 @@ func proposeForgery(w *world, d dice) {
 	for i := range votes {
 		votes[i] = how.of(votes[i], word)
 	}
+	w.note("%d votes are proposed with %s", len(votes), how)
+	w.commitForged(votes)
+}
+
+// commitForged has a lying coordinator put entries in a block, and commit that if the voters let it.
+func (w *world) commitForged(forged []wire.Entry) {
 	defer func(muted bool) { w.muted = muted }(w.muted)
 	w.muted = true
 	w.renewFor(w.honest, true)
@@ -148,10 +154,9 @@ func proposeForgery(w *world, d dice) {
 	if !ok {
 		return
 	}
-	w.note("%d votes are proposed with %s", len(votes), how)
 	proof, _ := e.termProof(w, term)
 	cert := e.high
-	for _, entries := range [][]wire.Entry{nil, votes, nil, nil} {
+	for _, entries := range [][]wire.Entry{nil, forged, nil, nil} {
 		p := &wire.Proposal{Cohort: e.ID, Block: child(w, term, e.blockOf(cert)), Certified: cert, Term: proof}
 		p.Block.Entries = entries
 		if cert = e.offer(w, p, w.honest); cert == nil {
