@@ -91,6 +91,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The refill at full size](refill-at-full-size.md)
 - [Wide arcs, 13 standbys, and splitting for room](wide-arcs.md)
 - [Copies that trickle](trickle.md)
+- [One rule for seats](one-rule-for-seats.md)
 - [A short absence needs no scan](short-absences.md)
 
 ## Stewards, proofs and recovery

@@ -1,6 +1,6 @@
 # Probing before seating
 
-Its model is `models/probe.pml`. [Seat first](seat-first.md) says how it was built, and how the gaps below were closed.
+Its model was `probe.pml`, which [went with seat first](one-rule-for-seats.md). [Seat first](seat-first.md) says how it was built, and how the gaps below were closed.
 
 ## The problem
 

@@ -19,10 +19,6 @@
  * that any report names stands by; nobody is admitted whom only liars want, or can vote unless an honest voter found it
  * ready; and a nearer one that is ready for only some voters holds no seat up. Ranks among several strangers are left out.
  *
- * The third part is of seat_first.go. One seat is an absent voter's, and neither stranger has a copy. Liars may leave the
- * nearer one's probe unanswered. Must hold: the far one is not seated, nor the nearer without its probe, nor anyone
- * in place of a voter that can vote; and with every honest report in the block, a nearer one that has probed is.
- *
  * FEW_RELAYS       a question goes through f relays, not f + 1
  * TRUST_HINTS      a stranger that the overlay calls down is not asked
  * OUT_ON_F_PLUS_1  f + 1 reports unseat a member or admit a stranger, not q
@@ -35,9 +31,6 @@
  * NONE_AWAITED     a report does not say whom it awaits
  * AWAITED_ON_Q     a stranger is awaited on q reports, not f + 1
  * DISPUTED_VOTES   an awaited stranger that one report names can vote
- * SKIPS_UNPROBED   a stranger that has not probed loses its turn
- * NAMES_UNPROBED   it is named like one that has
- * TAKES_ANY_SEAT   a stranger with no copy may take a seat whose voter is not absent
  */
 
 #define F 2
@@ -199,41 +192,4 @@ proctype strangers() {
 	fi
 }
 
-proctype copiers() {
-	byte voter;
-	bool probed, near, farther, vacant, nearIn, farIn;
-	if :: probed = true :: skip fi;
-	if :: dead = true; liars = F - 1 :: liars = F fi;
-	for (voter : 1 .. REPORTERS) {
-		atomic {
-			if
-			:: voter <= liars ->
-				reports++; maybe(absent);
-				if :: near = true :: skip fi;
-				if :: farther = true :: skip fi
-			:: voter > liars ->
-				reports++; absent = absent + dead; near = probed;
-#ifdef SKIPS_UNPROBED
-				farther = !probed;
-#endif
-#ifdef NAMES_UNPROBED
-				near = true;
-#endif
-			:: omitted = omitted || voter > liars
-			fi;
-			namesNear = namesNear + near; namesFar = namesFar + farther; namesEither = namesEither + (near || farther);
-			near = false; farther = false
-		}
-	}
-	vacant = reports >= Q && absent >= Q;
-#ifdef TAKES_ANY_SEAT
-	vacant = reports >= Q;
-#endif
-	nearIn = vacant && namesNear >= NEARER && namesEither >= WANTED;
-	farIn = vacant && !nearIn && namesFar >= Q;
-	assert(!farIn);
-	assert(!nearIn || probed && dead);
-	assert(omitted || !dead || !probed || nearIn)
-}
-
-init { if :: run members() :: run strangers() :: run copiers() fi }
+init { if :: run members() :: run strangers() fi }

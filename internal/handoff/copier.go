@@ -57,9 +57,7 @@ type Config struct {
 	Busy func() bool
 	// Awaits reports whether a seat in an arc waits for a peer's copy. It may be nil.
 	Awaits func(arc ring.Arc, peer wire.Key) bool
-	// Lacks is how many of its voters' copies an arc needs before it can serve again. It may be nil.
-	Lacks func(arc ring.Arc) int
-	Room  *room.Meter
+	Room   *room.Meter
 	// Line may be nil.
 	Line host.Line
 	// WindowBytes bounds the memory of all copies' fetches, but for one bucket each.
@@ -84,7 +82,6 @@ type Copier struct {
 	driving         map[wire.Hash]pace
 	// lastTurns has the uploadTurn of each receiver's last piece, since the uploader was last idle.
 	lastTurns map[wire.Key]uint64
-	claims    map[claimant]claim
 
 	uploads     []upload
 	uploadTurn  uint64
@@ -98,7 +95,7 @@ type Copier struct {
 
 // New makes an idle Copier.
 func New(config Config) *Copier {
-	c := &Copier{config: config, self: config.Signer.Key(), driving: map[wire.Hash]pace{}, lastTurns: map[wire.Key]uint64{}, claims: map[claimant]claim{}}
+	c := &Copier{config: config, self: config.Signer.Key(), driving: map[wire.Hash]pace{}, lastTurns: map[wire.Key]uint64{}}
 	c.scanner = host.NewAlarm(config.Host, c.scanSlice)
 	c.reaper = host.NewAlarm(config.Host, c.expire)
 	c.uploader = host.NewAlarm(config.Host, c.uploadNext)

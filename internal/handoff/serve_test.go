@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -183,43 +181,4 @@ func TestAWaitingReceiverAsksSparingly(t *testing.T) {
 	require.Less(t, asks, 8*19, "eight for each voter")
 	_, out := p.copier.Moved()
 	require.EqualValues(t, encoded, out)
-}
-
-func TestAVoterCannotStayNearestToItsEnd(t *testing.T) {
-	const dropsLease = "it keeps dropping its lease"
-	for name, fetches := range map[string]bool{"it fetches for ever": true, "it only renews its lease": false, dropsLease: true} {
-		w := newWorld(t, 1, 4, 4)
-		w.fill(200, 1000)
-		holder, liar, honest, keys := w.peers[0], w.peers[1], w.peers[2], arcRanges(w.cohort)
-		within := keys[slices.IndexFunc(keys, func(r kv.Range) bool { return r.Contains(recordKey(0)) })]
-		holder.copier.config.Lacks = func(ring.Arc) int { return 1 }
-		var piece *wire.CopyPiece
-		holder.lie = func(m wire.Message) wire.Message {
-			piece, _ = m.(*wire.CopyPiece)
-			return nil
-		}
-		isUrgent := func(p *peer, left uint64) bool {
-			holder.copier.Receive(p.sender(), &wire.CopyFetch{Cohort: w.cohort.ID, Height: w.height(), Start: within.Start, End: within.End, Left: left})
-			w.wait(time.Second / 10)
-			require.NotEmpty(t, piece.Data)
-			return piece.Priority == wire.CopyUrgent
-		}
-		renew := func() {
-			holder.copier.Receive(liar.sender(), holdAsk(liar, holder, w.height()))
-			holder.copier.Receive(honest.sender(), holdAsk(honest, holder, w.height()))
-		}
-		renew()
-		require.True(t, isUrgent(liar, 1<<20))
-		require.False(t, isUrgent(honest, 1<<30))
-		for i := range uint64(400) {
-			if name == dropsLease {
-				holder.copier.Receive(liar.sender(), holdAsk(liar, holder, w.height()+2*maxAhead))
-			}
-			if renew(); fetches {
-				isUrgent(liar, 1<<20-i)
-			}
-			isUrgent(honest, 1<<30)
-		}
-		assert.True(t, isUrgent(honest, 1<<30), name)
-	}
 }

@@ -23,11 +23,9 @@ type upload struct {
 	fetch   *wire.CopyFetch
 	arc     ring.Arc
 	attempt wire.ID
-	// A seated voter's copy never trickles, even if it is not among the urgent ones.
-	urgent, seated bool
+	// urgent means that a seat waits for its copy.
+	urgent bool
 }
-
-func (u upload) forSeat() bool { return u.urgent || u.seated }
 
 // LimitUpload caps the data that this peer sends for others' copies. 0 is no cap.
 func (c *Copier) LimitUpload(bytesPerSecond uint64) { c.uploadLimit = bytesPerSecond }
@@ -62,7 +60,7 @@ func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 	}
 	c.uploads = append(c.uploads, upload{
 		to: from, fetch: fetch, arc: arc, attempt: l.question.Nonce,
-		urgent: c.judgeUrgency(s.cohort, from.ID, fetch.Left), seated: s.cohort.Seat(from.ID) >= 0,
+		urgent: s.cohort.Seat(from.ID) >= 0 || c.config.Awaits != nil && c.config.Awaits(arc, from.ID),
 	})
 	c.uploader.Within(c.uploading.wait(now))
 }
@@ -73,7 +71,7 @@ func (c *Copier) uploadNext() {
 	if next := c.nextUpload(now); next >= 0 {
 		c.serve(next, now)
 	}
-	if slices.ContainsFunc(c.uploads, upload.forSeat) {
+	if slices.ContainsFunc(c.uploads, func(u upload) bool { return u.urgent }) {
 		c.uploader.Within(c.uploading.wait(now))
 	} else if len(c.uploads) > 0 {
 		c.uploader.Within(max(c.uploading.wait(now), c.trickle.wait(now)))
@@ -84,7 +82,7 @@ func (c *Copier) uploadNext() {
 func (c *Copier) nextUpload(now time.Duration) (next int) {
 	next, urgent := -1, (c.uploadTurn+1)%(urgentTurns+1) != 0
 	for i, u := range c.uploads {
-		if !u.forSeat() && c.trickle.wait(now) > 0 {
+		if !u.urgent && c.trickle.wait(now) > 0 {
 			continue
 		}
 		best := c.uploads[max(next, 0)]
@@ -102,7 +100,7 @@ func (c *Copier) serve(i int, now time.Duration) {
 	piece, read := c.pieceFor(u.fetch)
 	sent := encodedBytes(piece)
 	switch {
-	case !u.forSeat() && c.trickle.on(now):
+	case !u.urgent && c.trickle.on(now):
 		piece.Priority = wire.CopyTrickles
 		c.trickle.spend(now, max(timeFor(sent, c.trickleRate()), timeFor(read, trickleReadRate)), uploadBurst)
 	case !u.urgent:

@@ -217,8 +217,7 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && !surplus && (cohort.Has(as.self) || !old.Has(as.self) || as.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
-			blank := r.Blank() && !probeCovers(as.Disk, old.Cohort, proved)
-			changes = append(append(changes, blocklog.Begin(cohort, blank)...), blocklog.Inherit(as.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
+			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), blocklog.Inherit(as.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
 		} else {
 			changes = append(changes, as.storage.bequeath(proved))
 		}

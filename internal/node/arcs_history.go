@@ -24,9 +24,9 @@ var (
 // that has left one history for another may be called back.
 func (as *arcs) noteLastHeld(cohort *lineage.Cohort, blank bool) []kv.Change {
 	if blank || as.mayHaveSignedIn(cohort) {
-		return []kv.Change{forgetProbed(cohort)}
+		return nil
 	}
-	return []kv.Change{forgetProbed(cohort), {Key: cohort.Arc.Key(lastHeldPrefix), Value: wire.Bytes(new(cohort.Anchor()))}}
+	return []kv.Change{{Key: cohort.Arc.Key(lastHeldPrefix), Value: wire.Bytes(new(cohort.Anchor()))}}
 }
 
 func (as *arcs) wasBlank(h *holding) bool { return blocklog.WasBlank(as.Disk, h.cohort.ID) }

@@ -151,7 +151,7 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 	}
 	as.Disk.Write(changes, cleared...)
 	if cohort.Seat(as.self) >= 0 {
-		as.Disk.AfterSync(func() {}) // or a crash would undo what its probe has earned it
+		as.Disk.AfterSync(func() {}) // or a crash would undo what its notes have earned it
 	}
 	as.startCopy(as.hold(cohort))
 }
@@ -160,7 +160,7 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
 	blank := !as.signedNothingIn(cohort.Cohort)
 	for _, h := range older {
-		blank = blank && as.wasBlank(h) && !probeCovers(as.Disk, h.cohort.Cohort, cohort)
+		blank = blank && as.wasBlank(h)
 		changes = append(changes, as.noteLastHeld(h.cohort.Cohort, as.wasBlank(h))...)
 		changes = append(changes, as.storage.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, blocklog.Records(h.cohort.ID))

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
-	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,8 +21,6 @@ type holding struct {
 	finisher *commit.Finisher
 	// replacement is set while the copy is to take the place of whole data.
 	replacement *replacement
-	// probe is set from a blank learner's first question until what the answers showed is on the disk.
-	probe *safety.Newcomer
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
 	invited time.Duration
 	// out is whether the arc lacked a super-majority when that was last looked at, and unsureUntil is a while after it last did.

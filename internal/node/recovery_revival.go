@@ -177,7 +177,7 @@ func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
 	// A disk that has gone back may have been in this cohort before, unless the stewards have drafted it since the peer started.
 	stamp := rc.restamp(h.arc(), slices.Contains(rc.settledIn, h.cohort.ID))
 	rc.arcs.unhold(h)
-	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), stamp, forgetProbed(h.cohort.Cohort)), blocklog.Records(h.cohort.ID))
+	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), stamp), blocklog.Records(h.cohort.ID))
 	rc.arcs.hold(revived).replica = replica.Open(rc.env, revived)
 	rc.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
 	return true

@@ -12,17 +12,21 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// withTwoCopiers has an arc of seven voters lose its standby and two of those, seat two copiers, and save a write.
+// withTwoCopiers has an arc of seven voters lose its standby and two of those voters' data, and save a write.
 func withTwoCopiers(t *testing.T) (w *world, first, dead, copiers []*simring.Peer) {
 	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 3e6 / 8, DownBytesPerSecond: 3e6 / 8}
 	w = newWorld(t, simring.Config{
-		World: sim.Config{Seed: 1}, Peers: slices.Repeat([]simring.PeerConfig{{Link: link}}, 11), Arcs: 1,
+		World: sim.Config{Seed: 1}, Peers: slices.Repeat([]simring.PeerConfig{{Link: link}}, 8), Arcs: 1,
 		Settings: wire.Settings{Voters: 7, Standbys: 1, ArcPeers: 1000}, DeclaredBytes: 40e6,
 	})
 	w.Run(time.Minute)
 	first = w.voters("k")
-	dead = slices.Concat(w.Standbys(0), first[5:])
+	dead = w.Standbys(0)
 	killAll(dead)
+	for _, p := range first[5:] {
+		p.Wipe()
+		p.Restart()
+	}
 	w.Run(time.Minute)
 	copiers = slices.DeleteFunc(w.voters("k"), func(p *simring.Peer) bool { return !p.Up() || !p.Holding(0).Copying })
 	require.Len(t, copiers, 2, "set-up")
@@ -44,19 +48,5 @@ func TestARecoveryCountsNoVoterThatIsStillCopying(t *testing.T) {
 
 	s.publish(plan.Revived)
 	require.True(t, w.Await(10*time.Minute, func() bool { return w.Arc(0).Generation == 1 && len(w.Arc(0).Voters) == 7 }))
-	w.expect("k", "saved")
-}
-
-func TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie(t *testing.T) {
-	t.Parallel()
-	w, first, dead, copiers := withTwoCopiers(t)
-	killAll(append(copiers, first[0]))
-	restartAll(dead)
-	w.Run(2 * time.Minute)
-	w.expectRefused(w.app, "k")
-
-	s := w.newSteward("k")
-	s.publish(s.plan().Revived)
-	w.Run(5 * time.Second)
 	w.expect("k", "saved")
 }

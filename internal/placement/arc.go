@@ -47,9 +47,8 @@ type arcState struct {
 	window               window
 	rollCall             rollCall
 	// vacant means that a voter is due to lose its seat.
-	vacant       bool
-	losses       []loss
-	seatedCopies []seatedCopy
+	vacant bool
+	losses []loss
 	// mostVoters is the most that this peer has known the arc to have.
 	mostVoters int
 	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
@@ -87,13 +86,12 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	if old.cohort.Arc == cohort.Arc {
 		a.spurned = old.spurned
 	}
-	a.seatedCopies = slices.DeleteFunc(slices.Clone(old.seatedCopies), func(c seatedCopy) bool { return cohort.Seat(c.voter) < 0 })
 	a.mostVoters = max(a.mostVoters, old.mostVoters)
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
 		w := new(*w) // each half of a split has its own
-		w.invited.on, w.seatFrom = w.invited.on && a.votes, 0
+		w.invited.on = w.invited.on && a.votes
 		w.height = max(w.height, cohort.Start.Height) // the archive has the rest
 		w.named.on = w.named.on && !newVoters
 		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {

@@ -11,7 +11,7 @@
 //
 //   - A voter reports only what it has established itself. Hints choose whom it asks, and no more.
 //   - Absence never shrinks a cohort. Only a voter's signed retirement or a revocation does.
-//   - A peer takes a vote only after it has signed that it holds a current copy, unless the seat is an absent voter's (seat_first.go).
+//   - A peer takes a vote only after it has signed that it holds a current copy.
 //   - A peer starts a copy only when more than f voters have invited it.
 //   - Sound voters change only within a minute of churn.
 //   - An arc whose cohort has settled sends nothing.

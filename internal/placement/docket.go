@@ -135,7 +135,7 @@ func (a *arcState) tendDocket(fitVoters int) bool {
 	case next == nil && !d.owed.on || now-d.acted < reportGap:
 	case a.seat.Leading():
 		d.acted = now
-		a.seat.Propose(a.withFirst(Decide(a.settings(), a.cohort.Cohort, reports)), reports)
+		a.seat.Propose(Decide(a.settings(), a.cohort.Cohort, reports), reports)
 	case next != nil:
 		d.acted = now
 		a.tellVoters(&wire.Owed{Cohort: a.cohort.ID, Reports: reports})

@@ -44,9 +44,6 @@ type testPeer struct {
 	doubtedAll time.Duration
 	// stalled peers never finish a copy, and idle ones plan nothing when they coordinate.
 	stalled, idle bool
-	// A starved peer's copies gain nothing, and an unanswered one's probes fail. Others' show probedHeight.
-	starved, unanswered bool
-	probedHeight        uint64
 	// restarting means that it has yet to learn where its arcs stand.
 	restarting bool
 	// picks chooses the reports that it proposes.
@@ -188,9 +185,6 @@ func (h testHoldings) Unable() (cohorts []*lineage.Proved) {
 	return cohorts
 }
 
-func (testHoldings) Probe(wire.Hash, wire.Key, host.Addr) {}
-func (h testHoldings) Probed(wire.Hash) (uint64, bool)    { return h.probedHeight, !h.unanswered }
-
 func (testHoldings) Enquire(wire.Hash, host.Addr) {}
 func (h testHoldings) Keeps(ring.Arc) bool        { return h.keeps }
 
@@ -208,10 +202,7 @@ func (h testHoldings) Copying(arc ring.Arc) (done, total uint64, ok bool) {
 	if !learns || !h.stalled && at <= h.ring.Elapsed() {
 		return 0, 0, false
 	}
-	if !h.starved {
-		done = uint64(h.ring.Elapsed())
-	}
-	return done, 0, true
+	return uint64(h.ring.Elapsed()), 0, true
 }
 
 func (h testHoldings) StoredBytes() (bytes uint64) {
@@ -259,8 +250,6 @@ func (s testSeat) Halves() ([2]uint64, bool) {
 func (s testSeat) TakeCensus() {
 	s.arc.uncounted = s.arc.uncounted && !s.Leading()
 }
-
-func (testSeat) DriveTo(uint64) {}
 
 func (testSeat) Supplies(uint64) bool { return true }
 func (testSeat) Near(uint64) bool     { return true }

@@ -35,7 +35,7 @@ func TestFindingAStrangerLongDeadIsNoChurn(t *testing.T) {
 	r.Run(time.Minute)
 	r.kill(r.voter(a, 5))
 	r.Run(time.Minute)
-	require.True(t, r.votes(strangers[1]), "set-up: the dead stranger was passed over")
+	require.Contains(t, strangers[1].copies, a.Arc.Arc, "set-up: the dead stranger was passed over")
 	for _, voter := range a.Voters[6:] {
 		p := r.byID[voter.ID]
 		require.False(t, p.arcs[0].window.open(p.host.Elapsed()), "sound voters could still change")

@@ -52,11 +52,6 @@ type visit struct {
 	pleaded bool
 	// boundUntil is when its last word that it is ready can no longer get it a place.
 	boundUntil time.Duration
-	// offered means that it has said that it would take a seat before it is ready.
-	offered bool
-	// copied is how far the copy had come at the last look, and stallsAt when it will have stalled unless it gains.
-	copied   uint64
-	stallsAt time.Duration
 }
 
 type invitation struct {
@@ -100,9 +95,6 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 			g.noteReady(seats[i].Cohort(), m)
 		}
 	}
-	if answer.Stance == wire.StanceBehind {
-		answer.SeatFrom = g.seatFrom(from, m)
-	}
 	// Its leave must be heard even if its disk hangs.
 	leavesUnsynced := answer.Stance == wire.StanceLeaving && g.unsynced.length(g.host.Elapsed()) >= justNow
 	stillVotes := answer.Stance >= wire.StanceDeclined && !leavesUnsynced && slices.ContainsFunc(seats, func(s Seat) bool {
@@ -128,11 +120,10 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	})
 }
 
-// asGoodAsAbsent reports whether this peer is a voter that has no copy and is not arriving, or one that cannot vote yet and whose answer would not say so.
+// asGoodAsAbsent reports whether this peer is a voter that has no copy, or one that cannot vote yet and whose answer would not say so.
 func (g *guest) asGoodAsAbsent(cohort wire.Hash, stance wire.Stance, seats []Seat) bool {
-	unable := g.holdings.Unable()
-	if i := slices.IndexFunc(unable, func(c *lineage.Proved) bool { return c.ID == cohort }); i >= 0 {
-		return stance == wire.StanceBehind && !g.arriving(unable[i].Arc.Arc) || stance == wire.StanceDeclined
+	if slices.ContainsFunc(g.holdings.Unable(), func(c *lineage.Proved) bool { return c.ID == cohort }) {
+		return stance == wire.StanceBehind || stance == wire.StanceDeclined
 	}
 	return stance == wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
 		return s.Cohort().ID == cohort && s.Cohort().Seat(g.self) >= 0 && !s.Recovered()
@@ -284,7 +275,7 @@ func (g *guest) endVisits(seats []Seat) {
 	crowded := len(g.visits) > 0 && bytes > g.offer.roomBytes(pressureShare)
 	g.end(func(v *visit) bool {
 		noRoom := !g.offer.covers(v.arc) && !g.bound(v) || crowded && !g.outlastsDip(v, bytes, seats)
-		return (noRoom || g.host.Elapsed()-v.invited > visitLasts && !g.bound(v)) && !g.seated(v)
+		return noRoom || g.host.Elapsed()-v.invited > visitLasts && !g.bound(v)
 	})
 }
 

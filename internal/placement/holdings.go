@@ -36,8 +36,6 @@ type Seat interface {
 	Near(height uint64) bool
 	// CatchUp fetches new blocks.
 	CatchUp()
-	// DriveTo has a coordinator commit a few empty blocks, up to a height.
-	DriveTo(height uint64)
 	// Barred is whether there is evidence that keeps a peer out of this arc, and Expose sends it.
 	Barred(id wire.Key) bool
 	Expose(id, to wire.Key)
@@ -59,10 +57,6 @@ type Holdings interface {
 	// seats once it has been copied.
 	Learn(cohort *lineage.Proved) error
 	Copying(arc ring.Arc) (done, total uint64, ok bool)
-	// Probe asks a voter where a held cohort stands, unless Probed is so already: this peer could vote in a next
-	// cohort that starts above a height, with no fear of having forgotten a vote in it.
-	Probe(cohort wire.Hash, voter wire.Key, via host.Addr)
-	Probed(cohort wire.Hash) (height uint64, ok bool)
 	// Unlearn stops learning an arc. It does nothing to a member's seat.
 	Unlearn(arc ring.Arc)
 	// StoredBytes is the certified sizes of held arcs, and of released copies that are still kept.

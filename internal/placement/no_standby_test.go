@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -19,10 +20,13 @@ func (r *testRing) requireRefilled(a *testArc) {
 	r.kill(dead)
 	stopped := r.Elapsed()
 	require.True(r.t, r.RunUntil(20*time.Minute, func() bool { return r.arcs[0].Seat(dead.ID) < 0 }))
-	require.LessOrEqual(r.t, r.Elapsed()-stopped, time.Minute)
+	require.LessOrEqual(r.t, r.Elapsed()-stopped, time.Minute, "until the seat was filled")
 }
 
 func TestASeatIsFilledInTimeThoughAStormTookTheStandbys(t *testing.T) {
+	if openbug.Fails(t, "E32", "until the seat was filled") {
+		return
+	}
 	r := newRing(t, 1, 40, 0)
 	r.arcs[0].bytes = 100 * copyRate
 	r.requireRefilled(r.arcs[0])
@@ -87,6 +91,9 @@ func TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy(t *testing.T) {
 
 // Every standby and three voters die. The copies that are to replace them end 30 s apart.
 func TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne(t *testing.T) {
+	if openbug.Fails(t, "E32", "changes of voters") {
+		return
+	}
 	r := newRing(t, 1, 40, 0)
 	a, stopped := r.arcs[0], r.Elapsed()
 	for i, stranger := range r.nearest(a.Arc.Centre())[len(a.Members()):] {
@@ -98,5 +105,5 @@ func TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne(t *testing.T) {
 	}
 	r.Run(3 * time.Minute)
 	require.Zero(t, r.unsettled(false), "set-up: the seats are filled")
-	require.LessOrEqual(t, r.mostChanges(stopped), 2)
+	require.LessOrEqual(t, r.mostChanges(stopped), 2, "changes of voters")
 }

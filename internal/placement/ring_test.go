@@ -200,6 +200,7 @@ func (r *testRing) decide(a *testArc, block *wire.Block) {
 			_, copied := r.byID[m.ID].copies[a.Arc.Arc]
 			require.True(r.t, a.Has(m.ID) || copied, "a peer was seated that had not begun a copy")
 			_, _, copying := testHoldings{r.byID[m.ID]}.Copying(a.Arc.Arc)
+			require.False(r.t, copying && heir.Seat(m.ID) >= 0 && a.Seat(m.ID) < 0, "a peer got a vote without a copy")
 			if !copying || heir.Seat(m.ID) < 0 && !a.Has(m.ID) {
 				delete(r.byID[m.ID].copies, a.Arc.Arc)
 			}

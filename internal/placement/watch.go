@@ -45,8 +45,6 @@ type watch struct {
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
-	// seatFrom is as in its last answer of this epoch.
-	seatFrom uint64
 
 	// unanswered runs from the first question with the present nonce, which was last sent at asked.
 	unanswered spell
@@ -73,6 +71,8 @@ type watch struct {
 	evasive bool
 	// copyless means that it has said since then that it has no copy. It is silent, but has not gone.
 	copyless bool
+	// copylessUntil is how long its last such word stands.
+	copylessUntil time.Duration
 	// used is when the voter last had a use for the watch.
 	used time.Duration
 }
@@ -144,7 +144,7 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 		return askGap, true
 	case w.unanswered.on && silence < a.damping.Grace && !a.cutOff:
 		return max(silence/4, askGap), true
-	case w.unanswered.on && a.mayHaveCopied(w):
+	case w.unanswered.on && w.asked < w.copylessUntil: // it does not say when its copy ends
 		return leadingTick, true
 	case w.unanswered.on:
 		return min(max(silence, askGap), maxSilentGap), a.overlay.UpFor(w.ID) > 0 || a.cohort.Has(w.ID)
@@ -212,6 +212,9 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.height = m.Height; stance == wire.StanceReady && (stale || !a.seat.Supplies(m.Height)) {
 		stance = wire.StanceBehind
 	}
+	if stance < wire.StanceReady && a.host.Elapsed() < w.copylessUntil && a.cohort.Seat(w.ID) >= 0 {
+		return // or a liar could be excused from voting for ever, and keep its seat
+	}
 	a.noteBacklog(w, stance)
 	if stance != w.stance || a.silent(w) || a.rollCall.on && !a.answeredRollCall(w, justNow) {
 		a.lookSoon()
@@ -244,8 +247,24 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	}
 	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
 	w.canVote = stance == wire.StanceReady || stance >= wire.StanceDeclined && m.Height == wire.StillVotes
-	a.noteCopy(w, m)
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
+}
+
+// onCopying spares a voter that has lost its copy the bar for not voting. It is questioned, and loses its seat as an absent one.
+func (a *arcState) onCopying(from wire.Key) {
+	seat := a.cohort.Seat(from)
+	if seat < 0 || from == a.self {
+		return
+	}
+	w := a.watch(a.cohort.Voters[seat])
+	if !a.ready(w) {
+		a.seat.Excuse(from)
+	}
+	w.copyless, w.copylessUntil = true, a.host.Elapsed()+answerLasts
+	if !w.unanswered.on {
+		w.doubted = true
+		a.lookSoon()
+	}
 }
 
 // doubt is what this voter would tell others of a peer.

@@ -87,8 +87,6 @@ type CopyFetch struct {
 	Digests Blob
 	// Filler asks, in the lab only, for so many bytes of declared data in place of records.
 	Filler uint64
-	// Left is the bytes that the receiver says it still lacks. It only steers timing.
-	Left uint64
 }
 
 // CopyPiece answers a CopyFetch.

@@ -120,8 +120,8 @@ func (z *CopyAsk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -145,7 +145,6 @@ func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Filler)
-	o = msgp.AppendUint64(o, z.Left)
 	return
 }
 
@@ -157,8 +156,8 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -196,18 +195,13 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Filler")
 		return
 	}
-	z.Left, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Left")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyFetch) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize() + msgp.Uint64Size
 	return
 }
 

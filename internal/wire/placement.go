@@ -48,10 +48,8 @@ type Readiness struct {
 	Public      bool
 	// Height and Time are of a ready peer's newest committed block. A willing peer's Height is 0, or HasShed.
 	// That of one which declines or is leaving is 0, or StillVotes.
-	Height uint64
-	Time   Time
-	// SeatFrom, unless it is 0, is the least height of a block that may seat the peer before it is ready.
-	SeatFrom  uint64
+	Height    uint64
+	Time      Time
 	Signature Signature
 }
 
@@ -92,7 +90,6 @@ const (
 	// MarkMoved is a member's that has begun or ceased to accept connections.
 	MarkMoved
 	// MarkEntrant is a ready stranger's that is due a place, and MarkNearest one's that is due a vote too.
-	// Alone, MarkNearest is a peer's that is due a vote, and would take it while it copies.
 	MarkEntrant
 	MarkNearest
 )

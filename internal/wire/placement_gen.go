@@ -474,8 +474,8 @@ func (z *Owed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Readiness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -500,7 +500,6 @@ func (z *Readiness) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
-	o = msgp.AppendUint64(o, z.SeatFrom)
 	o, err = z.Signature.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
@@ -517,8 +516,8 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -565,11 +564,6 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
-	z.SeatFrom, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SeatFrom")
-		return
-	}
 	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
@@ -581,7 +575,7 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Readiness) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Time.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Time.Msgsize() + z.Signature.Msgsize()
 	return
 }
 

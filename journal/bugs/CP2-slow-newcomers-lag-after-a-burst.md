@@ -12,3 +12,5 @@
 Four pieces of 1 MB then share the line, and none ends within the 15 s that end an attempt. Allowing for that alone left them at up to 280 s.
 
 **Test.** `TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes` is marked.
+
+`TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` may fail so too, and must still serve every write. It ran out of its three minutes on four seeds of six, both with and without seat first.

@@ -1,15 +1,16 @@
-# E32: a seat without a vote is not settled
+# E32: with no standby left, a seat waits for a copy
 
-**Open.** After a storm that takes all of an arc's standbys, its new voters cannot vote until they have copied it, which can take more than the promised minute. It bears fewer absences meanwhile. Nothing is lost.
+**Open.** If a storm takes more of an arc's voters than it has standbys left, their seats wait for copies. That can take more than the promised minute, and each copy that ends can change the cohort. The arc bears fewer absences meanwhile. Nothing is lost.
 
 **Concerns** volunteers.
 
 **Found by** a review of weakened checks. [R25](R25-no-standby-left.md) was called fixed once a seat could be given before its copy, and a looser check, `cohort_final`, passed such an arc. That check is gone.
 
-**Showed.** `ringlab sim scenarios/target.json --load 0.1 --seed 81003`: one voter still had no copy 89 s after a tenth of the peers were lost.
+**Showed.** `ringlab sim scenarios/target.json --load 0.1 --seed 81003`, with 7 standbys: one voter still had no copy 89 s after a tenth of the peers were lost.
 
-**Cause.** A copy takes at least what its lines need, and an arc may be larger than they carry in a minute. [J40](J40-slow-seated-copies.md) makes it longer still.
+**Cause.** A copy takes at least what its lines need, and an arc may be larger than they carry in a minute.
 
-**What was tried.** [Seating first](../seat-first.md) fixes who the voters are in time, and no more. Smaller arcs or more standbys were not tried.
+**What was tried.** [Seating first](../seat-first.md) fixed who the voters were in time, and no more. It made outages, and [is gone](../one-rule-for-seats.md), which brings back R25 and [R470](R470-a-change-for-each-copy.md) as parts of this bug.
+With 13 standbys it takes the loss of 14 holders in 32.
 
-**Test.** `TestAnArcSettlesAfterAStormThatLeavesNoStandby`, marked.
+**Tests.** `TestAnArcSettlesAfterAStormThatLeavesNoStandby`, `TestASeatIsFilledInTimeThoughAStormTookTheStandbys` and `TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne`, all marked.

@@ -1,6 +1,6 @@
 # J40: seated copies take longer than their lines need
 
-**Open.** After a storm, voters that were seated while they copied can take twice as long as their own lines need. Their arc bears fewer absences meanwhile.
+**Fixed.** After a storm, voters that were seated while they copied can take twice as long as their own lines need. Their arc bears fewer absences meanwhile.
 
 **Concerns** volunteers.
 
@@ -10,4 +10,6 @@
 
 **Cause.** Not traced. Here the receivers' downlinks add up to more than the holders' uplinks, and the check counts only the former. The large run may have another cause.
 
-**Test.** `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm`, marked.
+**Fix.** [No peer is seated without a copy](../one-rule-for-seats.md). Copies are no faster for that: with no standby left the seat still waits, which is [E32](E32-a-seat-without-a-vote.md).
+
+**Test.** `TestAnArcSettlesWithNoVoterCopyingAfterAQuarterIsLost`.

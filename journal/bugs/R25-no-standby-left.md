@@ -9,3 +9,5 @@
 **Limit.** A peer that is seated while it copies cannot vote until the copy ends. Meanwhile the arc bears one fault fewer.
 
 **Tests.** `TestASeatIsFilledInTimeThoughAStormTookTheStandbys` and `TestTrialCopiesThatEndRestoreAnArc`.
+
+**Since then** [seat first has gone](../one-rule-for-seats.md), and this is open again as part of [E32](E32-a-seat-without-a-vote.md).

@@ -9,3 +9,5 @@
 **Fix.** One change [seats all the newcomers](../seat-first.md), and each begins to vote when its copy ends. Holding a change until every seat had a ready taker was rejected, since a liar need never end its copy.
 
 **Test.** `TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne`.
+
+**Since then** [seat first has gone](../one-rule-for-seats.md), and this is open again as part of [E32](E32-a-seat-without-a-vote.md).

@@ -153,14 +153,14 @@ func (l *Liar) accuse(id wire.Hash, victim wire.Key) {
 	}
 }
 
-// neverReady accepts every invitation, would take a seat at once, and is always still copying.
+// neverReady accepts every invitation, and is always still copying.
 func neverReady(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 	answer, ok := m.(*wire.Readiness)
 	if !ok || answer.Peer != l.self.ID || answer.Stance != wire.StanceReady {
 		return m
 	}
 	return changed(answer, func(answer *wire.Readiness) {
-		answer.Stance, answer.SeatFrom, answer.Signature = wire.StanceBehind, 1, wire.Signature{}
+		answer.Stance, answer.Signature = wire.StanceBehind, wire.Signature{}
 		answer.Signature = l.sign("readiness", answer)
 	})
 }

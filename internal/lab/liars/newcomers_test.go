@@ -11,19 +11,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 var (
-	newcomerFaults = flag.String("newcomer-faults", "never_ready,restored", "what seated copiers do: also silent, stalled, frozen, wiped or restarting")
+	newcomerFaults = flag.String("newcomer-faults", "never_ready,restored", "what newcomers do: also silent, stalled, frozen, wiped or restarting")
 	newcomerSeeds  = flag.Uint64("newcomer-seeds", 1, "how many histories try each of those")
 )
 
-// withSeatedCopiers has lost every standby and some voters of an arc whose copies take minutes. It also gives each peer's disk from during the storm.
-func withSeatedCopiers(t *testing.T, seed uint64, random *rand.Rand) (w *world, copiers []*simring.Peer, disks map[*simring.Peer]*kv.Memory) {
+// withCopiers has lost every standby and some voters of an arc whose copies take minutes. It also gives each peer's disk from during the storm.
+func withCopiers(t *testing.T, seed uint64, random *rand.Rand) (w *world, copiers []*simring.Peer, disks map[*simring.Peer]*kv.Memory) {
 	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 3e6 / 8, DownBytesPerSecond: 3e6 / 8}
 	w = newWorld(t, simring.Config{World: sim.Config{Seed: seed + 1}, Peers: slices.Repeat([]simring.PeerConfig{{Link: link}}, 44), DeclaredBytes: 40e6})
 	w.round()
@@ -39,19 +41,22 @@ func withSeatedCopiers(t *testing.T, seed uint64, random *rand.Rand) (w *world, 
 		}
 	})
 	w.Run(time.Minute)
-	copiers = slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool { return !p.Up() || !p.Holding(0).Copying })
-	require.Len(t, copiers, lost, "set-up")
-	return w, copiers, disks
+	copiers = slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return !p.Up() || p.Holding(0) == nil || !p.Holding(0).Copying })
+	require.GreaterOrEqual(t, len(copiers), lost, "set-up")
+	slices.SortFunc(copiers, func(a, b *simring.Peer) int {
+		return ring.Arc{}.Centre().Compare(identity.Position(&a.Card), identity.Position(&b.Card))
+	})
+	return w, copiers[:lost], disks
 }
 
-func TestAnArcServesAndBecomesWholeWhateverItsSeatedCopiersDo(t *testing.T) {
+func TestAnArcServesAndBecomesWholeWhateverItsNewcomersDo(t *testing.T) {
 	t.Parallel()
 	for fault := range strings.SplitSeq(*newcomerFaults, ",") {
 		for seed := range *newcomerSeeds {
 			t.Run(fmt.Sprint(fault, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, 2))
-				w, copiers, disks := withSeatedCopiers(t, seed, random)
+				w, copiers, disks := withCopiers(t, seed, random)
 				able := func() []*simring.Peer {
 					return slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool {
 						return w.lies[p.ID()] != "" || !p.Up() || p.Frozen() || p.Holding(0) == nil || !p.Holding(0).Current

@@ -38,40 +38,6 @@ func TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft(t *testing.T) {
 	require.Zero(t, w.seated(0, leaver))
 }
 
-func TestASeatedCopierThatMissesAnEpochStillVotes(t *testing.T) {
-	t.Parallel()
-	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 8}, DeclaredBytes: 40e6})
-	require.NoError(t, w.app.Put("k", "saved"))
-	old := w.Voters(0)
-	old[3].PowerOff()
-	copier := w.admitNear(ring.Arc{}, simring.PeerConfig{Link: homeLink(2)})
-	copier.Restart()
-	var heal func()
-	w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
-		if p, ok := m.(*wire.Proposal); ok && len(p.Block.Next) > 0 && heal == nil {
-			heal = w.Partition(copier.Host)
-		}
-		return true
-	})
-	require.True(t, w.Await(2*time.Minute, func() bool { return w.seated(0, copier) == 1 }), "set-up: it is seated while it copies")
-	// It answers the voters, and hears of no cohort until the arc has split.
-	w.Filter(func(_, to *sim.Host, m wire.Message) bool { return to != copier.Host || !is[*wire.Located](m) })
-	heal()
-	for range 8 {
-		w.Join(simring.PeerConfig{Metered: true})
-	}
-	require.True(t, w.Await(2*time.Minute, func() bool { return w.Arc(0).Epoch == 2 }), "set-up: another epoch begins")
-	require.Equal(t, 1, w.seated(0, copier), "set-up: it keeps its seat")
-	require.Zero(t, copier.Holding(0).Epoch, "set-up: it has not heard")
-	copier.Restart()
-	old[2].PowerOff()
-	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
-		located, ok := m.(*wire.Located)
-		return !ok || to != copier.Host || located.Lineage == nil || located.Lineage.Cohort.Epoch != 1
-	})
-	require.NoError(t, w.serves("k", 10*time.Minute))
-}
-
 func TestAMemberThatMissedASplitJoinsTheHalfThatServes(t *testing.T) {
 	t.Parallel()
 	for lost, half := range (ring.Arc{}).Halves() {

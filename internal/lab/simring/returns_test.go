@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -64,9 +63,6 @@ func TestPhonesCanRestartBesideAPublicVoterThatOffersNothing(t *testing.T) {
 
 func TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R914", "it is known to be out") {
-		return
-	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(7), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}, DeclaredBytes: 25e6})
 	require.NoError(t, w.app.Put("k", "saved"))
 	first, second := w.Peers[:2], w.Peers[2:3:3]
@@ -96,9 +92,6 @@ func TestAPhoneTakesADeadOnesSeatBesideAPublicVoterThatOffersNothing(t *testing.
 // The newcomers live, but their copies need 200 s.
 func TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J27", "it is known to be out") {
-		return
-	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(7), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}, DeclaredBytes: 25e6})
 	require.NoError(t, w.app.Put("k", "saved"))
 	first := w.Peers[:2]

@@ -15,9 +15,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-var seatings = flag.Uint64("seatings", 1, "how many histories the search for a loss among seated copiers tries")
+var seatings = flag.Uint64("seatings", 1, "how many histories the search for a loss among newcomers tries")
 
-// From about when a storm's seats are given, newcomers are wiped, peers lose power, and the ring is cut.
+// From about when a storm's copies begin, newcomers are wiped, peers lose power, and the ring is cut.
 func TestFaultsAroundASeatingLoseNoAdd(t *testing.T) {
 	t.Parallel()
 	for seed := range *seatings {
@@ -47,7 +47,7 @@ func TestFaultsAroundASeatingLoseNoAdd(t *testing.T) {
 				end()
 				addFor(random.IntN(30))
 			}
-			t.Logf("up to %d copiers had seats, and %d adds were saved", seated, saved)
+			t.Logf("up to %d peers were copying, and %d adds were saved", seated, saved)
 			w.requireServes()
 			before := saved
 			addFor(10)

@@ -15,19 +15,19 @@ import (
 
 var stormPairs = flag.Uint64("storm-pairs", 1, "how many pairs of storms the search for an arc that stays out tries")
 
-func TestAnArcThatSeatsCopiersOutlastsASecondStormAndPowerCuts(t *testing.T) {
+func TestAnArcWithNoStandbyLeftOutlastsASecondStormAndPowerCuts(t *testing.T) {
 	t.Parallel()
 	for seed := range *stormPairs {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { twoStorms(t, seed) })
 	}
 }
 
-func TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners(t *testing.T) {
+func TestAnArcAmongPhonesOutlastsTwoStorms(t *testing.T) {
 	t.Parallel()
-	t.Run("among phones", func(t *testing.T) { twoStorms(t, 5) })
+	t.Run("5", func(t *testing.T) { twoStorms(t, 5) })
 }
 
-// twoStorms each take at most f of the first voters, and those of the first come back. So the arc would serve had it seated nobody.
+// twoStorms each take at most f of the first voters, and those of the first come back.
 func twoStorms(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	phones, first, second, gap := 20*random.IntN(2), 3+random.IntN(4), 4+random.IntN(3), 25+random.IntN(50)
@@ -50,7 +50,7 @@ func twoStorms(t *testing.T, seed uint64) {
 			lost = append(lost, p)
 		}
 	}
-	t.Logf("%d phones; %d voters go, %d copiers are seated, and after %d s %d more go; %v of the rest lose power", phones, first, seated, gap, second, cut)
+	t.Logf("%d phones; %d voters go, %d peers copy, and after %d s %d more go; %v of the rest lose power", phones, first, seated, gap, second, cut)
 	w.Run(time.Duration(random.IntN(60)) * time.Second)
 	for _, p := range lost {
 		p.Restart()

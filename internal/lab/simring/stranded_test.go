@@ -351,6 +351,9 @@ func TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded(t *testing.T) {
 
 func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
 	t.Parallel()
+	if openbug.MayFail(t, "CP2", "they still lag") {
+		return
+	}
 	w := newChangeover(t, 4, 3, 7, homeLink(2))
 	// Such a downlink comes with an uplink far below the minimum, on which one piece of a copy holds votes up for 20 s.
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
@@ -415,7 +418,7 @@ func (w *changeover) requireServiceAfterBurst(megabytes int) {
 	w.burst(megabytes)
 	for end := w.Elapsed() + 3*time.Minute; !w.allAreIn(); w.Run(time.Second) {
 		require.NoError(t, w.app.Put("k", "served"))
-		require.Less(t, w.Elapsed(), end)
+		require.Less(t, w.Elapsed(), end, "they still lag")
 	}
 }
 

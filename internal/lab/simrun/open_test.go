@@ -2,6 +2,7 @@ package simrun_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,12 +87,15 @@ func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
 	})
 }
 
-func TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm(t *testing.T) {
+func TestAnArcSettlesWithNoVoterCopyingAfterAQuarterIsLost(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J40", "seated_copies is broken") {
-		return
-	}
-	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "seated_copies"))
+	storm := strings.NewReplacer(`"standbys": 0`, `"standbys": 13`, `"peers": 32`, `"peers": 40`, "160s", "80s").Replace(stormWithNoStandbys)
+	eachSeed(t, storm, 2, func(verdict *check.Verdict) {
+		unbroken(t, "settles")(verdict)
+		for _, lull := range verdict.Lulls {
+			require.Empty(t, lull.SeatedCopies)
+		}
+	})
 }
 
 func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {

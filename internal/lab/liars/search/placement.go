@@ -58,7 +58,7 @@ func boast(w *world, d dice) {
 	w.takeStances(d, unseated, []wire.Stance{pick(d, "stance to the rest", wire.StanceBehind, wire.StanceDeclined), wire.StanceReady}, time.Hour, true, includes)
 }
 
-// squat has the liars offer to be seated without a copy, and say for ever that they are still copying.
+// squat has the liars that get seats say for ever that they are copying.
 func squat(w *world, d dice) {
 	stance := usually(d, "stance of a squatter", wire.StanceBehind, wire.StanceReady)
 	before := w.latest().Cohort
@@ -74,7 +74,7 @@ func squat(w *world, d dice) {
 	}, time.Second, 10*time.Second)
 }
 
-// snub has the lying voters answer no honest stranger's probe, so that only accomplices can be seated without a copy.
+// snub has the lying voters answer no honest stranger's probe, so that only accomplices can get ready.
 func snub(w *world, d dice) {
 	w.forAWhile(d, reflex{say: func(_, _ *simring.Peer, m wire.Message) wire.Message {
 		if standing, ok := m.(*wire.Standing); ok && !w.latest().Has(standing.Probe.Asker) && !w.lies(w.Peer(standing.Probe.Asker)) {
@@ -97,7 +97,7 @@ func (w *world) takeStances(d dice, who func(*simring.Peer) bool, answers []wire
 		}
 		answer := &wire.Readiness{
 			Cohort: invite.Cohort, Voter: invite.Voter, Peer: invite.Peer, Nonce: invite.Nonce,
-			Stance: answers[turn%2], Public: public || turn%2 == 0, Height: invite.Height, SeatFrom: 1,
+			Stance: answers[turn%2], Public: public || turn%2 == 0, Height: invite.Height,
 		}
 		if !answer.Public && !slices.Contains(w.saidPrivate, liar) {
 			w.saidPrivate = append(w.saidPrivate, liar)

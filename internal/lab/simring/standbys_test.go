@@ -1,0 +1,57 @@
+package simring_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// newWideTrial has the default settings, and an arc that takes each newcomer over ten minutes to copy.
+func newWideTrial(t *testing.T) trial {
+	t.Parallel()
+	w := trial{newHonestRing(t, simring.Config{
+		Peers: slices.Repeat([]simring.PeerConfig{{Link: trialLink}}, 44), Settings: wire.DefaultSettings, Arcs: 1, DeclaredBytes: 1e9,
+	})}
+	require.NoError(t, w.app.Put("k", "saved"))
+	w.Run(20 * time.Second)
+	require.Len(t, w.Standbys(0), 13, "set-up")
+	return w
+}
+
+func TestStandbysFillEverySeatInAMinuteAfterThirteenHoldersAreLost(t *testing.T) {
+	w := newWideTrial(t)
+	for _, p := range slices.Concat(w.Standbys(0)[:7], w.Voters(0)[:6]) {
+		p.PowerOff()
+	}
+	w.Run(time.Minute)
+	_, current := w.census(0)
+	require.Equal(t, 19, current)
+	require.LessOrEqual(t, w.Arc(0).Epoch, uint64(2))
+}
+
+func TestAnArcServesAsSoonAsItsLostVotersAreBack(t *testing.T) {
+	for name, newcomersDie := range map[string]bool{"the newcomers are still copying": false, "the newcomers are lost too": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWideTrial(t)
+			lost := w.storm(4)
+			w.Run(80 * time.Second)
+			require.NotEmpty(t, w.newcomers(), "set-up")
+			for _, p := range w.newcomers() {
+				if newcomersDie {
+					p.PowerOff()
+				}
+			}
+			w.secondStorm()
+			require.Error(t, w.app.Put("k", "out"), "set-up")
+			for _, p := range lost {
+				p.Restart()
+			}
+			require.NoError(t, w.serves("k", 20*time.Second))
+		})
+	}
+}
