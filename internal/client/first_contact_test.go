@@ -63,21 +63,24 @@ func TestOnlyANewIDIsDatedByTheTimeThatComesWithTheProof(t *testing.T) {
 	office := r.NewApp("shop")
 	dated := client.DrawID(wire.ID{1}, office.Process().Now()).String()
 	for _, test := range []struct {
-		name   string
-		txn    client.Txn
-		offset time.Duration
-		probes bool
+		name            string
+		txn             client.Txn
+		offset, timeout time.Duration
+		probes          bool
 	}{
 		{name: "drawn"},
 		{name: "said to be new", txn: client.Txn{RequestID: "invoice 1", FirstSending: true}},
 		{name: "named", txn: client.Txn{RequestID: "invoice 2"}, probes: true},
 		{name: "dated", txn: client.Txn{RequestID: dated}, probes: true},
-		{name: "a fast clock", offset: 25 * time.Second, probes: true},
+		{name: "a clock whose attempt still ends within the minute", offset: 40 * time.Second},
+		{name: "a fast clock", offset: 46 * time.Second, probes: true},
+		{name: "a less fast clock, with a long timeout", offset: 25 * time.Second, timeout: time.Minute, probes: true},
 		{name: "a slow clock", offset: -time.Hour, probes: true},
 	} {
 		require.NoError(t, office.Put("other", "the arc is in use"))
 		phone := r.Connect(office.File, sim.HostConfig{ClockOffset: test.offset})
 		probes := countProbes(phone)
+		phone.Timeout = max(phone.Timeout, test.timeout)
 		test.txn.Ops = []client.Op{addOne("account")}
 		_, err := phone.Go(test.txn).Wait()
 		require.NoError(t, err, test.name)
@@ -148,7 +151,7 @@ func TestFalseDirectionsCostOnlyTime(t *testing.T) {
 	for _, named := range [][]wire.Hint{nil, {{ID: wire.Key{1}, Addr: "gone:1"}}, {{ID: far.ID(), Addr: far.Addr().Dial}}} {
 		for _, p := range r.Peers {
 			p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-				if located, ok := m.(*wire.Located); ok && located.Named > 0 && p.ID() != office.File.Peers[0].ID {
+				if located, ok := m.(*wire.Located); ok && p.Holding(located.Position) == nil && p.ID() != office.File.Peers[0].ID {
 					lies.Add(1)
 					return &wire.Located{Position: located.Position, Named: 200, Hints: named}
 				}

@@ -32,7 +32,7 @@ func TestASeedThatHoldsNothingNamesEveryCoordinator(t *testing.T) {
 		return m
 	})
 	for _, arc := range arcs {
-		app.Process().Send(seed.Addr(), &wire.Locate{Position: arc.Start, Known: lineage.Brief, Wants: wire.WantsNoProof})
+		app.Process().Send(seed.Addr(), &wire.Locate{Position: arc.Start, Known: lineage.Brief, Wants: wire.WantsShort})
 		r.Run(time.Second)
 		require.Equal(t, r.Coordinator(arc.Start).ID(), named[arc.Start])
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -87,7 +88,7 @@ func TestAFirstContactTakesThreeRoundTripsToReadAndFiveToWrite(t *testing.T) {
 	})
 	far := slices.DeleteFunc(ring.Divide(3), func(arc ring.Arc) bool { return arc.Start < 3<<61 || arc.Start > 5<<61 })
 	for _, arc := range far {
-		asker.Process().Send(host.Addr{ID: voter.ID(), Dial: voter.Addr().Dial}, &wire.Locate{Position: arc.Start, Wants: wire.WantsNoProof})
+		asker.Process().Send(host.Addr{ID: voter.ID(), Dial: voter.Addr().Dial}, &wire.Locate{Position: arc.Start, Known: lineage.Brief, Wants: wire.WantsShort})
 	}
 	r.Run(300 * time.Millisecond)
 	for _, arc := range far {

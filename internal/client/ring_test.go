@@ -164,11 +164,14 @@ func TestAFloodIsRefusedUnsentOnceTheArcFallsBehind(t *testing.T) {
 	r.Run(30 * time.Second)
 	app := r.NewApp("shop")
 	require.NoError(t, app.Put("warm", "up"))
-	app.Timeout = 2400 * time.Millisecond // a write takes over a third of this
+	r.Run(time.Second)
+	require.NoError(t, app.Put("warm", "again")) // the next write waits for this one's last sync
+	app.Timeout = 2400 * time.Millisecond
 	add := client.Txn{Ops: []client.Op{{Kind: client.OpAdd, Key: "n", Amount: 1}}}
 	calls := []*simring.Call{app.Go(add)}
 	_, err = calls[0].Wait()
 	require.NoError(t, err)
+	require.Greater(t, calls[0].Took, app.Timeout/3, "set-up")
 	for range 30 {
 		for range 100 {
 			calls = append(calls, app.Go(add))

@@ -54,5 +54,5 @@ func (l *lookup) recalledHolders() []wire.Hint {
 		return nil
 	}
 	holders := d.Holders(l.at)
-	return holders[:min(len(holders), provers)]
+	return holders[:min(len(holders), paths-1)]
 }

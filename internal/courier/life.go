@@ -10,6 +10,7 @@ import (
 // its certificate takes one round trip to fetch, where a probe that runs takes three. A read will not, since it needs no disk.
 
 // SettleFor, if it is called at once, lets a probe end when a holder shows a block of a later time than since.
+// For a lookup, it has an entry fetch such a block if it has none.
 func (e *Errand) SettleFor(since wire.Time) { e.since = since }
 
 // settlesFor is 0 from the first retry on. Silence is a sign of trouble, and only an entry makes the voters replace a coordinator.

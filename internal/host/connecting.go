@@ -4,6 +4,4 @@ package host
 type Connector interface {
 	// NeedsConnection reports whether packets have reached nobody, and no connection to a peer is open.
 	NeedsConnection(to Addr) bool
-	// UsesDoors reports whether the client is a page, which can send no packet at all.
-	UsesDoors() bool
 }

@@ -12,12 +12,23 @@ const (
 
 // Guide is a Machine that can answer the lookup of a client which has no link yet.
 type Guide interface {
-	// Guide gives nil to leave the lookup until it has one.
-	Guide(from Sender, m *wire.Locate) wire.Message
+	// Guide calls answer once or twice, at once or within a few round trips.
+	Guide(from Sender, m *wire.Locate, answer func(m wire.Message, last bool))
 }
 
-// Fetcher is a Guide that can get a better answer from another peer. It may do so for one lookup of a handshake.
-type Fetcher interface {
-	// Fetch reports whether it will call done, in a later event and soon. The answer is nil if it got none.
-	Fetch(m *wire.Locate, done func(*wire.Located)) bool
+// Ask puts lookups to a guide, and calls done with each one's answers once it has them all.
+func Ask(g Guide, from Sender, lookups []*wire.Locate, done func(answers [][]wire.Message)) {
+	answers, open := make([][]wire.Message, len(lookups)), len(lookups)
+	if open == 0 {
+		done(nil)
+	}
+	for i, lookup := range lookups {
+		g.Guide(from, lookup, func(m wire.Message, last bool) {
+			if answers[i] = append(answers[i], m); last {
+				if open--; open == 0 {
+					done(answers)
+				}
+			}
+		})
+	}
 }

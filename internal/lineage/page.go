@@ -55,6 +55,17 @@ func (p *Proved) Answer(t *identity.Trust, serial uint64, known wire.Hash, wants
 	return p.proofOrLastLink(t, serial, known, maxLinks)
 }
 
+// ProofFor is the Answer to a lookup, with the checkpoints and anchors that its asker lacks.
+func (p *Proved) ProofFor(t *identity.Trust, m *wire.Locate) *wire.Lineage {
+	proof := p.Answer(t, m.Serial, m.Known, m.Wants)
+	if proof != nil {
+		if proof.Checkpoints = identity.Page(proof.Checkpoints); m.LacksAnchor {
+			proof.Anchors = t.AnchorPaths(m.Position, m.Serial)
+		}
+	}
+	return proof
+}
+
 // shortOrEnd bounds a lineage by links, and a path with bridges by bridged. It sends all of that even to one who knows
 // a part, and otherwise begins at the last bridge, whose start stays the same for weeks.
 func (p *Proved) shortOrEnd(t *identity.Trust, serial uint64, known wire.Hash, links, bridged int) *wire.Lineage {

@@ -24,9 +24,6 @@ type locator struct {
 	waitingBytes int
 	scout        scout
 	filler       filler
-	fetches      []*fetch
-	// fetched counts those of other peers that were answered here.
-	fetched host.Bucket
 }
 
 type locatorNeeds struct {
@@ -64,8 +61,6 @@ type locatorState struct {
 func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {
 	lc.scout.overhear(from, m)
 	switch m := m.(type) {
-	case *wire.Locate:
-		lc.Host.Send(from.Addr, lc.introduce(from, m))
 	case *wire.Which:
 		lc.onWhich(from, m)
 	case *wire.LineageAsk:
@@ -79,9 +74,7 @@ func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {
 			}
 		}
 	case *wire.Located:
-		if !lc.takeFetched(from, m) {
-			lc.onLocated(from, m)
-		}
+		lc.onLocated(from, m)
 	default:
 		return false
 	}
@@ -126,12 +119,7 @@ func (lc *locator) answer(m *wire.Locate) *wire.Located {
 		cohort = h.cohort // or the stewards could not find its history
 	}
 	if cohort != nil {
-		if located.Lineage = cohort.Answer(lc.Trust, m.Serial, m.Known, m.Wants); located.Lineage != nil {
-			located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
-			if m.LacksAnchor {
-				located.Lineage.Anchors = lc.Trust.AnchorPaths(p, m.Serial)
-			}
-		}
+		located.Lineage = cohort.ProofFor(lc.Trust, m)
 		located.Hints = lc.holderHints(cohort.Cohort)
 		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
@@ -205,6 +193,10 @@ func (lc *locator) takeLocated(from host.Sender, located *wire.Located) {
 			if cohort.Has(lc.self) || len(lc.arcs.overlapping(cohort.Arc.Arc)) > 0 || lc.storage.keepsSpareIn(cohort.Arc.Arc) {
 				lc.takeHints(from, cohort, located.Hints)
 			}
+			if from.IsPeer() && lc.entry.Hear(from.ID, cohort, located) {
+				located = new(*located)
+				located.Time = nil // it has been checked once
+			}
 			if located.Holds {
 				lc.storage.noteSuccessor(cohort.Cohort, from.ID, nil)
 			}
@@ -248,8 +240,7 @@ func (lc *locator) lookUp(p ring.Position) {
 
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
-	// Any public peer may be an app's seed, and in a wide arc many hold nothing.
-	if lc.overlay.Public() && !lc.Metered || lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
+	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
 		lc.filler.resume()
 	}
 	// Knowing who holds its own position lets a peer end the lookups that reach it.

@@ -40,7 +40,7 @@ func (s directoryStore) Put(name, value []byte) {
 }
 
 // filler goes round the ring once for each checkpoint, and looks up the arcs that the directory lacks, one at a time.
-// A voter then knows most cohorts before an entry cites them, and can name any arc's holders to a client.
+// A voter then knows most cohorts before an entry cites them.
 type filler struct {
 	*services
 	// charter is the round's, and passed how far beyond the peer's own position that has got.
@@ -50,17 +50,6 @@ type filler struct {
 	// lookups is what is left of this upkeep's.
 	lookups int
 	busy    bool
-	// asked has a position in each of some arcs that clients have asked the way to.
-	asked []ring.Position
-}
-
-// noteAsked has an arc looked up again, since its coordinator and holders change.
-func (f *filler) noteAsked(p ring.Position) {
-	if len(f.asked) < fillBatch {
-		if arc, _ := f.arcAt(p); !slices.ContainsFunc(f.asked, arc.Contains) {
-			f.asked = append(f.asked, p)
-		}
-	}
 }
 
 func (f *filler) resume() {
@@ -88,13 +77,10 @@ func (f *filler) fill() {
 	for own := identity.Position(&f.Card); f.lookups > 0 && !f.done; {
 		at := own + f.passed
 		if _, known := f.arcAt(at); !known {
-			f.glance(at, func() { f.pass(at) })
+			f.glance(at)
 			return
 		}
 		f.pass(at)
-	}
-	if f.lookups > 0 && len(f.asked) > 0 {
-		f.glance(f.asked[0], func() { f.asked = f.asked[1:] })
 	}
 }
 
@@ -104,11 +90,11 @@ func (f *filler) pass(at ring.Position) {
 	f.passed, f.done = next, next <= f.passed
 }
 
-func (f *filler) glance(at ring.Position, then func()) {
+func (f *filler) glance(at ring.Position) {
 	f.busy, f.lookups = true, f.lookups-1
 	f.courier.Glance(at, func(courier.Delivery) {
 		f.busy = false
-		then()
+		f.pass(at)
 		f.fill()
 	})
 }

@@ -27,8 +27,8 @@ func spoil(random *rand.Rand, data []byte) []byte {
 
 type terseGuide struct{ host.Machine }
 
-func (terseGuide) Guide(_ host.Sender, m *wire.Locate) wire.Message {
-	return &wire.Located{Position: m.Position}
+func (terseGuide) Guide(_ host.Sender, m *wire.Locate, answer func(wire.Message, bool)) {
+	answer(&wire.Located{Position: m.Position}, true)
 }
 
 func TestADoorAnswersNoSpoiltSealOrCardAndBearsSpoiltLookups(t *testing.T) {

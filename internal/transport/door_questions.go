@@ -13,8 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A new page opens doors twice in a row, each time to ask the way. So its lookups follow the handshake's first message,
-// and their answers are inside the second. That saves two of a first write's nine round trips.
+// A new page's lookups, and the reads that ride with them, follow the handshake's first message. Their answers are inside the second.
 //
 // The lookups and the page's card are sealed to the peer's key by Noise X, and bound to the handshake's fresh key. So
 // only a holder of a card is answered, and whoever replays them cannot read the answers. Nothing but a lookup may
@@ -28,7 +27,7 @@ type questions struct {
 	frames [][]byte
 	// binding is repeated by a door that answers these very questions.
 	binding []byte
-	// answers has a frame for each of the first few.
+	// answers has the frames for each of the first few.
 	answers [][]byte
 }
 
@@ -120,53 +119,45 @@ func (l *Loop) answerQuestions(ctx context.Context, sealed, fresh []byte) [][]by
 	}
 	from := host.Sender{Addr: host.Addr{ID: grant.Holder()}, Grant: grant}
 	done := make(chan [][]byte, 1)
-	l.Post(func() { l.improveOne(frames, l.answerAtOnce(from, frames), done) })
+	l.Post(func() { l.askGuide(from, frames, done) })
 	return append([][]byte{opener.ChannelBinding()}, unlessEnded(ctx, done)...)
 }
 
-// improveOne hands the answers on, once the machine has had its chance to fetch a better one.
-func (l *Loop) improveOne(frames, answers [][]byte, done chan<- [][]byte) {
-	fetcher, fetches := l.machine.(host.Fetcher)
-	for i := 0; fetches && i < len(answers); i++ {
-		if fetcher.Fetch(lookupIn(frames[i]), func(better *wire.Located) {
-			if better != nil {
-				frame := l.encoded.frameOf(better)
-				if more := len(frame) - len(answers[i]); len(slices.Concat(answers...))+more <= host.MaxAnswerBytes {
-					answers[i] = frame
-					l.counters.bytesOut.Add(uint64(max(more, 0)))
-				}
-			}
-			done <- answers
-		}) {
-			return
-		}
-	}
-	done <- answers
-}
-
-// answerAtOnce gives a card as much of the loop as any peer has. Past that, its lookups take their turns among the requests.
-func (l *Loop) answerAtOnce(from host.Sender, frames [][]byte) (answers [][]byte) {
+// askGuide gives a card as much of the loop as any peer has. Past that, its lookups take their turns among the requests.
+func (l *Loop) askGuide(from host.Sender, frames [][]byte, done chan<- [][]byte) {
 	guide, guides := l.machine.(host.Guide)
-	room, by := host.MaxAnswerBytes, source{card: from.Grant.Card.Key, allowance: usual}
+	by := source{card: from.Grant.Card.Key, allowance: usual}
 	if !guides || !l.allows(by) {
-		return nil
+		done <- nil
+		return
 	}
 	defer l.chargeSince(l.Elapsed(), by)
+	var lookups []*wire.Locate
 	for _, frame := range frames {
-		var answer wire.Message
-		if lookup := lookupIn(frame); lookup != nil {
-			answer = guide.Guide(from, lookup)
-		}
-		if answer == nil {
+		lookup := lookupIn(frame)
+		if lookup == nil {
 			break
 		}
-		if frame = l.encoded.frameOf(answer); len(frame) > room {
-			break
-		}
-		answers, room = append(answers, frame), room-len(frame)
-		l.counters.bytesOut.Add(uint64(len(frame)))
+		lookups = append(lookups, lookup)
 	}
-	return answers
+	host.Ask(guide, from, lookups, func(answers [][]wire.Message) { done <- l.framesOf(answers) })
+}
+
+// framesOf joins the frames of each lookup's answers, for as many lookups as there is room.
+func (l *Loop) framesOf(answers [][]wire.Message) (parts [][]byte) {
+	room := host.MaxAnswerBytes
+	for _, messages := range answers {
+		var part []byte
+		for _, m := range messages {
+			part = append(part, l.encoded.frameOf(m)...)
+		}
+		if room -= len(part); room < 0 {
+			break
+		}
+		parts = append(parts, part)
+		l.counters.bytesOut.Add(uint64(len(part)))
+	}
+	return parts
 }
 
 func (q *questions) hear(parts [][]byte) {

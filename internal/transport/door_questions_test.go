@@ -27,7 +27,9 @@ func (g guide) Receive(from host.Sender, m wire.Message) {
 	g.door.Send(from.Addr, filled(lookup, false))
 }
 
-func (guide) Guide(_ host.Sender, m *wire.Locate) wire.Message { return filled(m, true) }
+func (guide) Guide(_ host.Sender, m *wire.Locate, answer func(wire.Message, bool)) {
+	answer(filled(m, true), true)
+}
 
 func filled(m *wire.Locate, early bool) wire.Message {
 	filler := make([]byte, m.Position)

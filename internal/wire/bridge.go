@@ -54,8 +54,6 @@ const (
 	WantsLineage Wants = iota
 	// WantsShort asks for the shortest proof, which may have bridges.
 	WantsShort
-	// WantsNoProof asks only for addresses, since another peer has been asked for the proof.
-	WantsNoProof
 )
 
 // BridgeVote is the statement that one cohort descends from another.

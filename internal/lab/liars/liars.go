@@ -88,6 +88,8 @@ type Liar struct {
 	said    []wire.Message
 	answers *wire.Answers
 	self    host.Sender
+	// contact is its own, once it has sent that.
+	contact wire.Contact
 	next    time.Duration
 	// helpsUntil is how long it counts as passing proposals on.
 	helpsUntil time.Duration
@@ -131,6 +133,9 @@ func (l *Liar) reword(to host.Addr, m wire.Message) wire.Message {
 			l.noteCohort(located)
 		}
 		return m
+	}
+	if ping, ok := m.(*wire.Ping); ok && ping.Contact != nil && ping.Contact.Card.Key == l.self.ID {
+		l.contact = *ping.Contact
 	}
 	say := behaviours[l.Behaviour()].say
 	if _, isHint := m.(*wire.WatchHint); isHint && l.Behaviour() != "" {

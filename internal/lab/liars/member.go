@@ -36,7 +36,7 @@ func corruptCopies(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 	return m
 }
 
-// misroute names the wrong coordinator, swaps peers' addresses, and hides the peers it knows.
+// misroute names the wrong coordinator, swaps peers' addresses, hides the peers it knows, and lies as an entry.
 func misroute(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Located:
@@ -55,7 +55,7 @@ func misroute(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 	case *wire.Found:
 		return &wire.Found{Salt: m.Salt, First: m.First, Last: m.Last}
 	}
-	return m
+	return misenter(l, m)
 }
 
 // overbridge gives false signatures for true bridges, hands none on, and proves a cohort of its own by a bridge that it alone has signed.

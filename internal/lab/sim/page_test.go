@@ -28,9 +28,11 @@ type guide struct {
 	answer wire.Message
 }
 
-func (g guide) Receive(from host.Sender, _ wire.Message)     { g.Send(from.Addr, g.answer) }
-func (g guide) Guide(host.Sender, *wire.Locate) wire.Message { return g.answer }
-func (guide) LinkDown(wire.Key)                              {}
+func (g guide) Receive(from host.Sender, _ wire.Message) { g.Send(from.Addr, g.answer) }
+func (g guide) Guide(_ host.Sender, _ *wire.Locate, answer func(wire.Message, bool)) {
+	answer(g.answer, true)
+}
+func (guide) LinkDown(wire.Key) {}
 
 func TestAPagesLookupIsAnsweredAsTheDoorOpensIfTheAnswerFits(t *testing.T) {
 	for bytes, roundTrips := range map[int]time.Duration{7000: 2, host.MaxAnswerBytes: 4} { // one of the four is for slow start
