@@ -23,4 +23,4 @@ table ip line {
   chain arrive { type nat hook prerouting priority -100; iifname far dnat to 127.0.0.1; }
 }
 RULES
-node build/measure.js "${1:-3}" "${@:3}"
+node "build/${MEASURE:-measure}.js" "${1:-3}" "${@:3}"

@@ -32,6 +32,9 @@ type arguments struct {
 	Txn         jsontext.Value `json:"txn"`
 	RequestID   *string        `json:"request_id"`
 	Invitation  string         `json:"invitation"`
+	Dir         string         `json:"dir"`
+	Copy        int            `json:"copy"`
+	ID          uint64         `json:"id"`
 	// Call and With are for txnjson.CallMembers.
 	Call string         `json:"call"`
 	With jsontext.Value `json:"with"`
@@ -42,6 +45,8 @@ var taken = map[string]string{
 	"transact": "txn request_id", "get": "key", "watch": "key", "locate": "key", "arc": "position",
 	"list": "group after limit", "sorted": "group prefix after after_base64 reverse limit", "changes": "group since limit",
 	"watchGroup": "group since", "deleteGroup": "group prefix", "groupUsage": "group", "join": "invitation", "members": "call with",
+	"local": "group dir", "eraseLocal": "group dir", "local.get": "copy key", "local.find": "copy with", "local.queue": "copy txn",
+	"local.status": "copy", "local.watch": "copy", "local.dismiss": "copy id", "local.sync": "copy", "local.close": "copy",
 }
 
 func argumentsOf(name string, given []byte) (a arguments, err error) {
@@ -63,6 +68,8 @@ type Client struct {
 	atlas *atlas.Atlas
 	// network is how a join reaches the ring.
 	network []ringcohort.Option
+	// copies has nil for one that has been closed.
+	copies []*ringcohort.Local
 }
 
 // On makes its calls on a Go client.
@@ -99,6 +106,12 @@ func (c *Client) Call(ctx context.Context, name string, given []byte) iter.Seq2[
 			return one(nil, txnjson.ErrEmptyPrefix)
 		}
 		return one(txnjson.DeletedOf(c.db.DeleteGroup(ctx, a.Group, prefix)))
+	case "local":
+		return one(c.openLocal(a))
+	case "eraseLocal":
+		return one(nil, c.db.EraseLocal(a.Group, a.Dir))
+	case "local.get", "local.find", "local.queue", "local.status", "local.watch", "local.dismiss", "local.sync", "local.close":
+		return c.onLocal(ctx, name, a)
 	case "usage":
 		return one(c.db.Usage(ctx))
 	case "groupUsage":
@@ -118,6 +131,7 @@ func (c *Client) Call(ctx context.Context, name string, given []byte) iter.Seq2[
 	case "ring":
 		return one(c.atlas.View(), nil)
 	case "close":
+		c.closeCopies()
 		return one(nil, c.db.Close())
 	}
 	return one(nil, txnjson.Invalid("there is no call %.40q", name))

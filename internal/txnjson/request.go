@@ -61,33 +61,38 @@ func (b Bytes) Decode() ([]byte, error) {
 	return b.ValueBase64, nil
 }
 
+type txnBody struct {
+	Checks []check `json:"checks"`
+	Ops    []op    `json:"ops"`
+}
+
 type check struct {
 	Name
-	Version *Serial `json:"version"`
-	Exists  *bool   `json:"exists"`
+	Version *Serial `json:"version,omitzero"`
+	Exists  *bool   `json:"exists,omitzero"`
 }
 
 type op struct {
-	Op ringcohort.OpKind `json:"op"`
+	Op ringcohort.OpKind `json:"op,omitzero"`
 	Name
-	Blinded string `json:"blinded"`
+	Blinded string `json:"blinded,omitzero"`
 	Bytes
-	Amount  *Int    `json:"amount"`
-	Min     *Int    `json:"min"`
-	Max     *Int    `json:"max"`
-	Item    *Serial `json:"item"`
-	After   *Serial `json:"after"`
-	Limit   *Int    `json:"limit"`
-	Last    *Int    `json:"last"`
-	Before  *Serial `json:"before"`
-	Keep    *Int    `json:"keep"`
-	TTL     *Int    `json:"ttl_ms"`
-	KeepTTL *bool   `json:"keep_ttl"`
+	Amount  *Int    `json:"amount,omitzero"`
+	Min     *Int    `json:"min,omitzero"`
+	Max     *Int    `json:"max,omitzero"`
+	Item    *Serial `json:"item,omitzero"`
+	After   *Serial `json:"after,omitzero"`
+	Limit   *Int    `json:"limit,omitzero"`
+	Last    *Int    `json:"last,omitzero"`
+	Before  *Serial `json:"before,omitzero"`
+	Keep    *Int    `json:"keep,omitzero"`
+	TTL     *Int    `json:"ttl_ms,omitzero"`
+	KeepTTL *bool   `json:"keep_ttl,omitzero"`
 
-	Currency *string `json:"currency"`
-	To       *string `json:"to"`
-	From     *string `json:"from"`
-	Note     *string `json:"note"`
+	Currency *string `json:"currency,omitzero"`
+	To       *string `json:"to,omitzero"`
+	From     *string `json:"from,omitzero"`
+	Note     *string `json:"note,omitzero"`
 }
 
 // opFields lists the fields that each op needs and those that it may have, besides its key.
@@ -118,10 +123,7 @@ func ReadTxn(r io.Reader) (ringcohort.Txn, error) {
 // ParseTxn is ReadTxn for JSON that has been read.
 func ParseTxn(data []byte) (ringcohort.Txn, error) {
 	var txn ringcohort.Txn
-	var body struct {
-		Checks []check `json:"checks"`
-		Ops    []op    `json:"ops"`
-	}
+	var body txnBody
 	if err := screen(data); err != nil {
 		return txn, err
 	}

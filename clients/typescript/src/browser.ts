@@ -1,3 +1,4 @@
+import { inIndexedDB } from "./browser-store.js";
 import { Client, type OpenOptions } from "./client.js";
 import { failure } from "./errors.js";
 import { storedFiles } from "./files.js";
@@ -31,7 +32,7 @@ async function platform(wasm: string | URL | undefined, remembers: boolean): Pro
     !remembers ? Promise.resolve(undefined) : storedFiles().catch(() => undefined), // a browser may forbid storage
   ]);
   compiled = module;
-  return { module, socketClass: WebSocket, system: { fs }, env: { XDG_CACHE_HOME: fs ? "/" : "" } };
+  return { module, socketClass: WebSocket, system: { fs }, env: { XDG_CACHE_HOME: fs ? "/" : "" }, store: inIndexedDB };
 }
 
 async function download(url: string | URL): Promise<WebAssembly.Module> {

@@ -1,6 +1,7 @@
 import type { Way } from "./doors.js";
 import { DeviceFileError, failure, RingcohortError, unsent } from "./errors.js";
 import { fieldsOf } from "./json.js";
+import { Local, txnOf } from "./local.js";
 import { Runtime, type Platform } from "./runtime.js";
 import type * as T from "./types.js";
 
@@ -136,6 +137,17 @@ export class Client {
     return this.#call("deleteGroup", { ...fieldsOf(options), group });
   }
 
+  /** Opens this device's copy of a group, or begins one. It needs no signal. A page keeps it in IndexedDB, and Node in `dir`. */
+  async local(group: string, options: T.LocalOptions = {}): Promise<Local> {
+    const copy = await this.#call<number>("local", { ...fieldsOf(options), group });
+    return new Local({ call: (name, given) => this.#call(name, given), follow: (name, given) => this.#follow(name, given) }, copy);
+  }
+
+  /** Removes a group's copy, with any writes that wait. Close it first, or it fills again. */
+  eraseLocal(group: string, options: T.LocalOptions = {}): Promise<void> {
+    return this.#call("eraseLocal", { ...fieldsOf(options), group });
+  }
+
   /** Reads the room that a group takes, or the whole app. */
   usage(options: { group?: string } & T.CallOptions = {}): Promise<T.Usage> {
     return this.#call("group" in fieldsOf(options) ? "groupUsage" : "usage", options);
@@ -223,12 +235,8 @@ export class Client {
     }));
   }
 
-  /** Whatever options are not the call's go into the op, so that the Go client refuses a misspelt one. */
   async #one(op: T.Op & { key?: string }, options: T.WriteOptions): Promise<T.Written> {
-    const fields = fieldsOf(options);
-    const { ifVersion, ...rest } = fields;
-    const checks = "ifVersion" in fields ? [{ key: op.key ?? "", version: ifVersion as T.Serial }] : [];
-    const { results, ...reply } = await this.transact({ checks, ops: [{ ...part(rest, false), ...op }] }, part(rest, true));
+    const { results, ...reply } = await this.transact(txnOf(op, part(options, false)), part(options, true));
     return { ...results[0], ...reply } as T.Written;
   }
 

@@ -1,5 +1,6 @@
 // As much of Node's `fs` as the Go client needs for what it remembers, kept in IndexedDB.
 // All is read at the start. A change is written behind, and may be lost until its folder is synced.
+import { inTime, openDatabase, outcome } from "./database.js";
 
 /** A file's bytes, or null for a folder. */
 type Entry = Uint8Array | null;
@@ -8,8 +9,6 @@ type Callback = (error: { code: string } | null, value?: unknown) => void;
 const constants = { O_WRONLY: 1, O_RDWR: 2, O_CREAT: 64, O_EXCL: 128, O_TRUNC: 512, O_APPEND: 1024, O_DIRECTORY: 65536 };
 const [folderMode, fileMode] = [0o40700, 0o100600];
 const storeName = "files";
-/** A tab that is suspended can hold the database up for good. */
-const storageTimeoutMs = 10_000;
 
 class FileError extends Error {
   constructor(readonly code: string) {
@@ -21,31 +20,13 @@ function refuse(code: string): never {
   throw new FileError(code);
 }
 
-function inTime<T>(begin: (resolve: (value: T) => void, fail: () => void) => void): Promise<T> {
-  return new Promise((resolve, reject) => {
-    const fail = () => reject(new FileError("EIO"));
-    AbortSignal.timeout(storageTimeoutMs).onabort = fail;
-    begin(resolve, fail);
-  });
-}
-
-function outcome<T>(request: IDBRequest<T>): Promise<T> {
-  return inTime((resolve, fail) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = fail;
-  });
-}
-
 export async function storedFiles(): Promise<object> {
-  const opening = indexedDB.open("ringcohort", 1);
-  opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
-  opening.addEventListener("success", () => (opening.result.onversionchange = () => opening.result.close()));
-  const db = await outcome(opening);
+  const db = await openDatabase("ringcohort", storeName);
   const stored = db.transaction(storeName).objectStore(storeName);
   const entries = new Map([["/", null], ...(await outcome(stored.getAll() as IDBRequest<[string, Entry][]>))]);
   const changed = new Set<string>();
   let saving = Promise.resolve();
-  const commit = (resolve: (_: undefined) => void, fail: () => void) => {
+  const commit = (resolve: (_: undefined) => void, fail: (why: unknown) => void) => {
     const paths = [...changed];
     changed.clear();
     const transaction = db.transaction(storeName, "readwrite", { durability: "strict" });

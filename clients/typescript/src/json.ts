@@ -3,8 +3,9 @@ import { failure } from "./errors.js";
 import type { Bytes } from "./types.js";
 
 /** To leave one of these out because a variable was unset would drop a guard that was meant. */
-const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix"]);
-const counters = new Set(["balance", "amount", "credit_limit", "number"]);
+const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix", "where", "field", "fields"]);
+const counters = new Set(["balance", "amount", "credit_limit", "number", "min", "max"]);
+const dates = new Set(["expires_at", "time", "as_of", "queued_at"]);
 
 /** As `await` sees it, so that another frame's or library's counts too. */
 const isPromise = (value: unknown): boolean => typeof (Object(value) as { then?: unknown }).then === "function";
@@ -51,7 +52,7 @@ export function decode(text: string): unknown {
 
 function inward(value: unknown, name: string): unknown {
   if (counters.has(name)) return BigInt(value as string | number);
-  if (name === "expires_at" || name === "time") return new Date(value as string);
+  if (dates.has(name)) return new Date(value as string);
   if (typeof value !== "object" || value === null) return value;
   if (Array.isArray(value)) return value.map((item) => inward(item, ""));
   return Object.fromEntries(Object.entries(value).map(([field, inner]) => [field.replace(/_(.)/g, (_, c: string) => c.toUpperCase()), inward(inner, field)]));

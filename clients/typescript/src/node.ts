@@ -3,6 +3,7 @@ import os from "node:os";
 import path from "node:path";
 import { Client, type OpenOptions } from "./client.js";
 import { NodeSocket } from "./node-socket.js";
+import { inFiles } from "./node-store.js";
 import type { Platform } from "./runtime.js";
 import type { CallOptions } from "./types.js";
 
@@ -23,5 +24,5 @@ export async function join(invitation: string, options: CallOptions = {}): Promi
 async function platform(): Promise<Platform> {
   module ??= await WebAssembly.compile(await fs.promises.readFile(new URL("ringcohort.wasm", import.meta.url)));
   const env = { HOME: os.homedir(), XDG_CACHE_HOME: process.env.XDG_CACHE_HOME ?? "" };
-  return { module, socketClass: NodeSocket as unknown as typeof WebSocket, system: { fs, path, process }, env };
+  return { module, socketClass: NodeSocket as unknown as typeof WebSocket, system: { fs, path, process }, env, store: inFiles };
 }

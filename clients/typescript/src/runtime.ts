@@ -3,6 +3,7 @@ import { Doors } from "./doors.js";
 import { DeviceFileError, failure, RingcohortError, UnreachableError, type Problem } from "./errors.js";
 import { newGo, type Go } from "./go.js";
 import { decode, encode } from "./json.js";
+import type { OpenStore } from "./store.js";
 import type { CallOptions } from "./types.js";
 
 /** What differs between a browser and Node. */
@@ -12,11 +13,13 @@ export interface Platform {
   /** Go's `fs`, `path` and `process`. It has stand-ins for any that is missing. */
   system: object;
   env: Record<string, string>;
+  store: OpenStore;
 }
 
-/** The first two are for cmd/ringcohort-wasm to call, and it adds the rest. */
+/** The first three are for cmd/ringcohort-wasm to call, and it adds the rest. */
 interface Bridge {
   dial: Doors["dial"];
+  store: OpenStore;
   /** With no text, the call is over. */
   answer(id: number, text?: string, problem?: string): void;
   open(id: number, deviceFile: string, memory: string | undefined): void;
@@ -42,6 +45,7 @@ export class Runtime {
     this.doors = new Doors(platform.socketClass);
     this.#bridge = {
       dial: this.doors.dial.bind(this.doors),
+      store: platform.store,
       answer: (id, text, problem) => this.#waiting.get(id)?.(problem === undefined ? { text } : { error: this.#errorOf(problem) }),
     } as Bridge;
     this.#go = newGo({ Object, Array, Uint8Array, Date, TextEncoder, TextDecoder, console, crypto, performance, ...platform.system, bridge: this.#bridge });

@@ -1,3 +1,5 @@
+import type { Problem } from "./errors.js";
+
 /** Text is stored as UTF-8. */
 export type Value = string | Uint8Array;
 /** A number must be a safe integer. */
@@ -18,9 +20,11 @@ export interface TxnOptions extends CallOptions {
   requestId?: string;
 }
 
-export interface WriteOptions extends TxnOptions {
+export interface Guard {
   ifVersion?: Serial;
 }
+
+export interface WriteOptions extends TxnOptions, Guard {}
 
 export interface Expiry {
   ttlMs?: number;
@@ -149,6 +153,56 @@ export interface Changes {
   more: boolean;
   /** The cursor was too old, so this is the first page: drop the copy. */
   reset: boolean;
+}
+
+export interface LocalOptions {
+  /** Node needs a folder. In a page, another name gives another copy. */
+  dir?: string;
+}
+
+/**
+ * A test of a JSON value's `field`, or of any of its `fields`: a name, or several with dots between them. An array passes if
+ * an element does. With no field, the whole value is tested. Only `equals` heeds case.
+ */
+export type Match = { field?: string; fields?: string[] } & ({ equals: string } | { startsWith: string } | { contains: string });
+
+export interface Query extends KeyRange {
+  /** All must pass. */
+  where?: Match[];
+}
+
+export interface Aged {
+  /** The copy has every write that was saved before then. It is absent until the copy has been filled. */
+  asOf?: Date;
+}
+
+/** A key in a local copy. It has a list's length, and none of its items. */
+export interface LocalState extends State {
+  /** A write to it waits. Its version may then be good only in this copy's checks. */
+  pending?: boolean;
+  unreadable?: boolean;
+}
+
+export interface LocalPage extends Aged, Pick<Page, "next" | "nextBase64"> {
+  keys: LocalState[];
+}
+
+/** A queued write that was not applied, or with the code `outcome_unknown`, may not have been. */
+export interface Clash {
+  id: number;
+  /** To insist, queue its `ops` again. */
+  txn: Required<Txn>;
+  queuedAt: Date;
+  problem: Problem;
+}
+
+export interface LocalStatus extends Aged {
+  /** How many queued writes have no outcome yet. */
+  waiting: number;
+  /** They stay until they are dismissed. */
+  clashes: Clash[];
+  /** Why the last try to reach the ring failed. */
+  problem?: Problem;
 }
 
 export interface Usage {

@@ -4,7 +4,7 @@ import * as library from "ringcohort";
 import { beginningAt, forbid, startBrowser, startRing } from "./harness.js";
 import * as uses from "./uses.js";
 
-const names = ["everyCall", "mistakesChangeNothing", "watches", "groups", "members", "aRetryLoopLetsTimersRun", "aDoorAndACoordinatorDie"] as const;
+const names = ["everyCall", "mistakesChangeNothing", "watches", "groups", "aLocalCopy", "members", "aRetryLoopLetsTimersRun", "aDoorAndACoordinatorDie"] as const;
 
 async function ringFor(t: TestContext, way: library.Way) {
   const ring = await startRing(t);
@@ -12,7 +12,7 @@ async function ringFor(t: TestContext, way: library.Way) {
   const door = ring.peers.find((peer) => peer.id !== coordinator) ?? assert.fail();
   const narrow = beginningAt(ring.device, [door]);
   assert.notEqual(narrow, ring.device);
-  return { given: { device: ring.device, owner: ring.newOwner(), narrow, door: door.id, way }, kill: (id: string) => ring.kill(id) };
+  return { given: { device: ring.device, owner: ring.newOwner(), narrow, door: door.id, way, dir: ring.dir }, kill: (id: string) => ring.kill(id) };
 }
 
 test("in Node", async (t) => {

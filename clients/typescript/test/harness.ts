@@ -90,7 +90,7 @@ export interface Browser {
 /** Serves the built files, and an empty page at any other path. It gives their origin. */
 export async function serveFiles(scope: Scope): Promise<string> {
   const server = createServer(({ url = "" }, response) => {
-    const type = /^\/(?:dist|build)\/\w+\.(js|wasm|html)$/.exec(url)?.[1];
+    const type = /^\/(?:dist|build)\/[\w-]+\.(js|wasm|html)$/.exec(url)?.[1];
     response.setHeader("Content-Type", { js: "text/javascript", wasm: "application/wasm" }[type ?? ""] ?? "text/html");
     (type ? readFile(`.${url}`) : Promise.resolve("")).then((body) => response.end(body), () => response.writeHead(404).end());
   });

@@ -3,15 +3,19 @@ import type * as Library from "ringcohort";
 /** The milliseconds of each request, by its kind. */
 export type Timings = Record<string, number[]>;
 
-/** Times a new client from before its package is imported. It runs in Node and in a tab. */
-export async function time(entry: string, device: string): Promise<Timings> {
-  const [took, key]: [Timings, string] = [{}, String(Math.random())];
-  const timed = async <T>(name: string, work: () => Promise<T>) => {
+function timer(took: Timings) {
+  return async <T>(name: string, work: () => Promise<T>) => {
     const began = performance.now();
     const result = await work();
     (took[name] ??= []).push(performance.now() - began);
     return result;
   };
+}
+
+/** Times a new client from before its package is imported. It runs in Node and in a tab. */
+export async function time(entry: string, device: string): Promise<Timings> {
+  const [took, key]: [Timings, string] = [{}, String(Math.random())];
+  const timed = timer(took);
   const db = await timed("first read", async () => {
     const db = await timed("start", async () => ((await import(entry)) as typeof Library).open(device, { remember: false, timeoutMs: 60_000 }));
     await db.items(key);
@@ -31,4 +35,42 @@ export async function time(entry: string, device: string): Promise<Timings> {
     await another.close();
   }
   return took;
+}
+
+/** Fills a local copy, or reopens one. experiments/local does the same in Go. */
+export async function timeLocal(entry: string, device: string, phase: string, group: string, dir: string): Promise<Timings> {
+  const took: Timings = {};
+  const [timed, tag] = [timer(took), `{${group}}`];
+  const db = await timed(phase === "fill" ? "start the client, first visit" : "start the client", async () => ((await import(entry)) as typeof Library).open(device, { timeoutMs: 60_000, remember: false }));
+  if (phase === "fill") {
+    await timed("fill", async () => (await db.local(group, { dir })).sync());
+    await new Promise((rest) => setTimeout(rest, 1000));
+    return db.close().then(() => took);
+  }
+  const [copy, { keys }] = await timed("open, and a page of 20", () => db.local(group, { dir }).then(async (copy) => [copy, await copy.find({ limit: 20 })] as const));
+  if (keys.length !== 20) throw new Error("the copy is not full");
+  const nobody = (text: string) => copy.find({ limit: 20, where: [{ field: "name", contains: `q${text}` }] });
+  await new Promise((types) => setTimeout(types, 1000));
+  await timed("first search, with no hit, 1 s later", () => nobody(""));
+  await timed("first search of another field", () => copy.find({ where: [{ field: "skills", equals: "q" }] }));
+  for (const { key = "" } of keys.slice(0, 7)) {
+    await timed("search, with no hit", () => nobody(key));
+    await timed("search, with many", () => copy.find({ limit: 20, where: [{ field: "name", contains: "an" }] }));
+    await timed("page of 1,000", () => copy.find({ after: key, limit: 1000 }));
+    await timed("get", () => copy.get(key));
+    await timed("status", () => copy.status());
+    await timed("sync, with no news", () => copy.sync());
+    await timed("put", () => copy.put(`${tag}~one`, key));
+    await timed("sync, after it", () => copy.sync());
+  }
+  await timed("put 1 MB", () => copy.put(`${tag}~one`, "x".repeat(1_000_000)));
+  await copy.delete(`${tag}~one`);
+  await copy.sync();
+  await timed("1,000 puts, and sync", async () => {
+    for (let i = 0; i < 1000; i++) await timed("put, among them", () => copy.put(`${tag}~${i}`, "x".repeat(100)));
+    await copy.sync();
+  });
+  if ((await copy.status()).clashes.length > 0) throw new Error("a write clashed");
+  await db.deleteGroup(group, { prefix: `${tag}~` });
+  return db.close().then(() => took);
 }

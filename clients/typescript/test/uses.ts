@@ -9,6 +9,8 @@ export interface Given {
   owner: string;
   door: string;
   way: Library.Way;
+  /** A folder to write in. */
+  dir: string;
 }
 
 type Use = (library: typeof Library, given: Given, kill: (id: string) => unknown) => Promise<void>;
@@ -172,6 +174,54 @@ export const aRetryLoopLetsTimersRun: Use = async ({ open }, { device }) => {
   setTimeout(() => (timer.fired = true));
   for (let tries = 0; tries < 1000 && !timer.fired; tries++) await fails(db.get("k", { signal: AbortSignal.abort() }), "unavailable");
   same(timer.fired, true);
+  await db.close();
+};
+
+export const aLocalCopy: Use = async ({ open }, { device, dir }) => {
+  const [db, other] = [await open(device, patient), await open(device, patient)];
+  const keys = (page: Library.LocalPage) => page.keys.map((entry) => entry.key);
+  await db.put("{tools}saw", JSON.stringify({ name: "Bow saw", tags: ["wood", "garden"] }));
+  const [tools, twin] = await Promise.all([db.local("tools", { dir }), other.local("tools", { dir })]);
+  await Promise.all([tools, twin, tools, twin].map((copy) => copy.queue({ ops: [{ op: "add", key: "{tools}loans", amount: 1 }] })));
+  await tools.put("{tools}axe", JSON.stringify({ name: "Axe", tags: ["wood"] }));
+  same((await twin.get("{tools}axe")).found, true);
+  await tools.put("{tools}large", new Uint8Array(700_000).fill(255)); // so that a snapshot replaces the log
+  const id = await tools.put("{tools}saw", "stale", { ifVersion: "1" });
+  const before = new Date();
+  await twin.sync();
+  same((await db.get("{tools}loans")).number, 4n);
+  same(keys(await tools.find({ where: [{ field: "tags", equals: "wood" }] })), ["{tools}axe", "{tools}saw"]);
+  const page = await tools.find({ reverse: true, limit: 1, where: [{ fields: ["name", "tags"], contains: "A" }] });
+  same([keys(page), page.next, Number(page.asOf) >= Number(before)], [["{tools}saw"], "{tools}saw", true]);
+
+  const [clash] = (await tools.status()).clashes;
+  same([clash?.id, clash?.problem.code, clash?.txn.ops], [id, "check_failed", [{ op: "put", key: "{tools}saw", value: "stale" }]]);
+  await twin.queue({ ops: clash?.txn.ops ?? [] });
+  await twin.dismiss(id);
+  for await (const { waiting, clashes } of tools.watch()) if (waiting + clashes.length === 0) break;
+  same((await db.get("{tools}saw")).value, "stale");
+
+  await fails(tools.put("saw", "no tag"), "invalid", "{tools}");
+  await fails(tools.put("{tools}saw", "", { ifVersion: undefined as never }), "invalid");
+  await fails(tools.put("{tools}saw", "", { requestId: "mine" } as never), "invalid");
+  await fails(tools.find({ where: [{ field: "name", equal: "Axe" } as never] }), "invalid", "equal");
+  await fails(tools.find({ where: [{ field: "name", equals: undefined as never }] }), "invalid");
+  const watch = twin.watch();
+  await watch.next();
+  await tools.close();
+  await fails(tools.get("{tools}axe"), "unavailable", "closed");
+  const drain = async () => {
+    while (!(await watch.next()).done);
+  };
+  await Promise.all([fails(drain(), "unavailable", "closed"), other.close()]);
+
+  const again = await db.local("tools", { dir });
+  same((await again.find()).keys.length, 4);
+  await again.put("{tools}axe", "", { ifVersion: "1" });
+  await again.close();
+  await db.eraseLocal("tools", { dir });
+  const { waiting, clashes } = await (await db.local("tools", { dir })).status();
+  same([waiting, clashes], [0, []]);
   await db.close();
 };
 
