@@ -165,6 +165,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Timing bridges, seats and busy arcs together](timing-size-and-age.md)
 - [Fewer rounds](fewer-rounds.md)
 - [Overload ends with its cause](overload.md)
+- [The feedback of overload](overload-feedback.md)
 - [The steady import: what the uplinks allow](imports.md)
 - [Timing fewer rounds, the plain log and hot keys together](timing-speed-and-reach.md)
 - [The release's figures on real processes, beside version 0.3 and etcd](figures-of-the-release.md)

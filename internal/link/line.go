@@ -13,6 +13,14 @@ func (e *Endpoint) LacksUDP() bool { return e.fallback.answered < e.carrier.Elap
 // Backlog is how long the pacer will hold what is ready to leave, but for bulk.
 func (e *Endpoint) Backlog() time.Duration { return e.backlogUpTo(math.MaxInt) }
 
+// behind reports whether messages queue for longer than a burst explains. What can be spared then goes last, or not at all.
+func (e *Endpoint) behind() bool {
+	if now := e.carrier.Elapsed(); now >= e.uplink.judgedUntil {
+		e.uplink.behind, e.uplink.judgedUntil = e.turns.waiting() && e.Backlog() > 2*mostTarget, now+burstTime
+	}
+	return e.uplink.behind
+}
+
 // BacklogFor is how long it will hold what is ready for one card. No other card sends more than that meanwhile.
 // A member waits in the same way for its card's other sessions.
 func (e *Endpoint) BacklogFor(grant *wire.Grant) time.Duration {

@@ -59,6 +59,9 @@ type uplink struct {
 	panel     panel
 	witnessAt time.Duration
 	witness   int
+	// behind is the last verdict on the backlog, which stands until judgedUntil.
+	behind      bool
+	judgedUntil time.Duration
 }
 
 type opinion struct {

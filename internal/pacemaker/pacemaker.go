@@ -135,6 +135,9 @@ func (p *Pacemaker) Enter(term uint64) {
 	if complained {
 		p.backoff = min(p.backoff+1, maxDoublings*termsPerDoubling+1)
 	}
+	if p.silence.unanswered {
+		p.silence.deposed, p.silence.deposedAt = before, p.silence.asked
+	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
 	p.silence.restart(now)
 	p.passedTo = 0

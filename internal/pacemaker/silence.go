@@ -38,22 +38,36 @@ type silence struct {
 	spreadUntil time.Duration
 	// unanswered is the verdict, until the coordinator speaks again.
 	unanswered bool
+	// deposed was the coordinator until it left open the question that was put at deposedAt.
+	deposed   wire.Key
+	deposedAt time.Duration
 }
 
 // Heard follows every message from another holder.
 func (p *Pacemaker) Heard(from wire.Key) {
 	s, now := &p.silence, p.Host.Elapsed()
+	if from == s.deposed {
+		s.noteAnswer(now-s.deposedAt, now, p.Timeout())
+		s.deposed = wire.Key{}
+	}
 	if from != p.Coordinator() || from == p.Self || p.Seat < 0 {
 		return
 	}
-	if took := now - s.asked; s.asked != 0 && took > s.slowestLately(now) {
-		s.slowest, s.slowestAt = min(took, p.Timeout()), now
+	if took := now - s.asked; s.asked != 0 {
+		s.noteAnswer(took, now, p.Timeout())
 		s.lossy = s.lossy || took > p.answerTime()
 	}
 	s.gap += (min(now-s.heard, LeastTimeout) - s.gap) / 16
 	s.restart(now)
 	if s.quiet() < LeastTimeout {
 		s.alarm.Within(s.quiet())
+	}
+}
+
+// noteAnswer lengthens the wait for the next after one that was slow. So only a verdict that was wrong delays another.
+func (s *silence) noteAnswer(took, now, most time.Duration) {
+	if took > s.slowestLately(now) && took < slowLife {
+		s.slowest, s.slowestAt = min(took, most), now
 	}
 }
 
@@ -123,11 +137,11 @@ func (p *Pacemaker) checkSilence() {
 		s.asked = now
 		p.Send(coordinator, &wire.Heartbeat{Cohort: p.Cohort.ID, Ask: true})
 	}
-	if wait := s.asked + max(p.answerTime(), 2*s.slowestLately(now)) + p.LoopLag() - now; wait > 0 {
+	// A new coordinator has links to open and a backlog to send.
+	if wait := max(s.asked+max(p.answerTime(), 2*s.slowestLately(now))+p.LoopLag(), p.began+2*p.Timeout()) - now; wait > 0 {
 		s.alarm.Within(wait)
 		return
 	}
-	// A new coordinator has links to open and a backlog to send.
-	s.unanswered = p.Voter.HighRound().Term == p.term && now-p.began > 2*p.Timeout() && p.backoffAt(now) == 0
+	s.unanswered = p.Voter.HighRound().Term == p.term
 	p.alarm.Within(0)
 }

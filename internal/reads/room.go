@@ -19,14 +19,20 @@ type held struct {
 	// slow is the part of byApp that is large gets and listings.
 	byApp, slow map[wire.ID]int
 	all         int
+	// count is the number of each app's that wait only for a round.
+	count map[wire.ID]int
+	asked map[asking]*wire.Query
 }
 
 func (h *held) add(read *waitingRead) {
 	if h.byApp == nil {
-		h.byApp, h.slow = map[wire.ID]int{}, map[wire.ID]int{}
+		h.byApp, h.slow, h.count, h.asked = map[wire.ID]int{}, map[wire.ID]int{}, map[wire.ID]int{}, map[asking]*wire.Query{}
 	}
+	h.asked[askingOf(read.client, read.query)] = read.query
 	if read.slow || read.large {
 		h.slow[read.query.App] += read.bytes
+	} else if read.intentAt == 0 {
+		h.count[read.query.App]++
 	}
 	h.byApp[read.query.App] += read.bytes
 	h.all += read.bytes
@@ -35,6 +41,8 @@ func (h *held) add(read *waitingRead) {
 func (h *held) recount(waiting []waitingRead) {
 	clear(h.byApp)
 	clear(h.slow)
+	clear(h.count)
+	clear(h.asked)
 	h.all = 0
 	for i := range waiting {
 		h.add(&waiting[i])

@@ -35,6 +35,7 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 		f.addChore(Unsigned(wire.StepCensus, wire.Txn{}))
 		f.hasChores = true
 	}
+	p.demote()
 	for tried := true; tried && !f.full; {
 		tried = false
 		for _, l := range p.lanes {

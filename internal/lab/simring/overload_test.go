@@ -124,7 +124,7 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 	putsOf := func(bytes int) func(*loadRig) loadStream {
 		return func(l *loadRig) loadStream { return l.puts(0, bytes) }
 	}
-	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 110}
+	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 140}
 	t.Run("one app's writes", func(t *testing.T) { oneApp.run(t).checkAllButTheRate(t) })
 	t.Run("one app's rate", func(t *testing.T) {
 		if openbug.Fails(t, "R1042", "writes answered in the flood") {
@@ -137,8 +137,8 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 	for name, c := range map[string]overload{
 		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 150},
 		"large writes":       {homeArcs(1, 7, 10), 4, 24, putsOf(100_000), 5},
-		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 350},
-		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 200},
+		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450},
+		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 250},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

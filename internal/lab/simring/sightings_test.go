@@ -18,33 +18,16 @@ import (
 
 func TestACrowdOfFirstContactsStopsNoArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J23", "outcome_unknown") {
-		return
-	}
-	for seed := range uint64(6) { // it shows on about half of all rings
+	for seed := range uint64(6) {
 		require.NoError(t, writeBesideACrowd(t, 1+seed, false))
 	}
 }
 
 func TestACrowdThatKnowsTheArcsStopsNone(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "LD1", "beside the crowd") {
-		return
+	for seed := range uint64(6) {
+		require.NoError(t, writeBesideACrowd(t, 1+seed, true))
 	}
-	require.NoError(t, writeBesideACrowd(t, 1, true), "beside the crowd")
-}
-
-// LD1 shows on about one ring in six. Its mark would pass if that became every ring.
-func TestACrowdThatKnowsTheArcsSparesMostRings(t *testing.T) {
-	t.Parallel()
-	const rings = 12
-	var failed []error
-	for seed := range uint64(rings) {
-		if err := writeBesideACrowd(t, 1+seed, true); err != nil {
-			failed = append(failed, err)
-		}
-	}
-	require.LessOrEqual(t, len(failed), rings/2, "%v", failed)
 }
 
 // writeBesideACrowd has 100 clients each make one write at the same moment, and gives another app's first failure.
