@@ -91,13 +91,14 @@ func main() {
 	defer func() { l.close() }()
 	if phase == "fill" {
 		timed("fill", func() { l = open(); l.sync() })
-		time.Sleep(time.Second)
+		timed("first search ever", func() { l.find("", 100, "name", "q") })
+		time.Sleep(1500 * time.Millisecond)
 		return
 	}
 	timed("open, and a page of 20", func() { l = open(); l.find("", 20, "", "") })
 	time.Sleep(time.Second)
-	timed("first search, with no hit, 1 s later", func() { l.find("", 20, "name", "q") })
-	timed("first search of another field", func() { l.find("", 100, "skills", "q") })
+	timed("first search, with no hit, 1 s after opening", func() { l.find("", 20, "name", "q") })
+	timed("first search of a new field", func() { l.find("", 100, "skills", "q") })
 	tag := "{" + group + "}"
 	for i := range 7 {
 		timed("search, with no hit", func() { l.find("", 20, "name", fmt.Sprint("q", i)) })

@@ -45,13 +45,15 @@ type Copy struct {
 	life              context.Context
 	stop              context.CancelFunc
 	ended             chan struct{}
-	// untidy rings when the log may need a snapshot.
+	// untidy rings when the log may need a snapshot, or the table columns.
 	untidy nap.Bell
 
 	mu  sync.Mutex
 	log log
 	// overlay is nil if it must be made anew.
 	overlay *overlay
+	// newColumns have been searched, and are not in the log yet.
+	newColumns []column
 	// changed is closed, and replaced, at each change.
 	changed chan struct{}
 	// mended is the same, for each time that a job works again.
@@ -85,6 +87,10 @@ func Open(ring Ring, place client.LocalPlace, store Store) (*Copy, error) {
 	}
 	c.sending.wanted.Ring()
 	go func() {
+		select {
+		case <-time.After(headStart):
+		case <-c.life.Done():
+		}
 		var work sync.WaitGroup
 		work.Go(c.sending.serve)
 		work.Go(c.fetching.serve)
@@ -126,7 +132,7 @@ func (c *Copy) peek(look func()) {
 }
 
 func (c *Copy) onChange(e *event) {
-	if c.untidy.Ring(); e != nil && (e.flight != nil || e.page != nil && e.page.more) {
+	if c.untidy.Ring(); e != nil && (e.flight != nil || e.searched != nil || e.page != nil && e.page.more) {
 		return
 	}
 	if e == nil || e.queued == nil {
@@ -189,40 +195,4 @@ func (c *Copy) Watch(ctx context.Context) iter.Seq2[Status, error] {
 			}
 		}
 	}
-}
-
-// tend does the chores, and sends the writes that another tab has left, until the copy ends.
-func (c *Copy) tend() {
-	ticks := time.NewTicker(c.ring.Timeout)
-	defer ticks.Stop()
-	for turn := uint64(0); ; {
-		select { // a failure of the store is told by the next call
-		case <-c.untidy:
-			c.tidy()
-		case <-c.log.store.Nudged():
-			_ = c.read(func() error { return nil })
-		case <-ticks.C:
-			_ = c.read(func() error {
-				if len(c.log.waiting()) > 0 && c.log.turn == turn {
-					c.sending.wanted.Ring()
-				}
-				turn = c.log.turn
-				return nil
-			})
-		case <-c.ring.Closed:
-			c.stop()
-			return
-		case <-c.life.Done():
-			return
-		}
-	}
-}
-
-// tidy takes any snapshot that is due.
-func (c *Copy) tidy() {
-	c.peek(func() {
-		if c.log.needsSnapshot() {
-			_ = c.log.snapshot(c.log.number + 1) // the log serves without it
-		}
-	})
 }

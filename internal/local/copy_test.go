@@ -106,7 +106,7 @@ func TestAWriteWhoseMarkerIsSpoiltIsReportedAndNeverSentAgain(t *testing.T) {
 			m, store := newModelRing(), new(memoryStore)
 			c := openOn(t, losesAnAnswer(m), store)
 			sent := queue(t, c, addOne)
-			synctest.Wait()
+			time.Sleep(time.Second)
 			queue(t, c, addOne)
 			c.Close()
 			spoil.Key = markerKey(group, c.log.marker)
@@ -136,7 +136,7 @@ func TestAnotherTabSendsWhatAClosedOneLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, store, c := offlineCopy(t)
 		openOn(t, m.ring(), store)
-		synctest.Wait()
+		time.Sleep(time.Second)
 		queue(t, c, addOne)
 		c.Close()
 		m.refuse(nil)

@@ -72,6 +72,7 @@ func (c *Copy) Find(q Query) (found Found, err error) {
 			found.Entries = append(found.Entries, rows[i].entry())
 		}
 		found.AsOf = c.log.asOf
+		c.noteSearch(tests)
 		return err
 	})
 	if err != nil {

@@ -69,7 +69,7 @@ func (l *log) update(decide func() (*event, error)) (uint64, error) {
 // begin numbers a new log by the clock, so that a tab which had an earlier one takes it for a later snapshot.
 func (l *log) begin() error {
 	first := max(uint64(time.Now().UnixMicro()), l.number+1)
-	l.state, l.number = state{replica{table: table{{}}}, outbox{marker: rand.Text(), turn: first}}, 0
+	l.state, l.number = state{replica: replica{table: table{{}}}, outbox: outbox{marker: rand.Text(), turn: first}}, 0
 	l.changed(nil)
 	return l.snapshot(first)
 }

@@ -1,9 +1,11 @@
 package local
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -29,9 +31,8 @@ type Match struct {
 }
 
 const (
+	// maxFields also bounds how many columns are kept for later searches.
 	maxFields = 16
-	// maxColumns bounds how many are kept for later searches.
-	maxColumns = 8
 	// Each text of a cell lies between two bytes that UTF-8 never has, so every way to compare is a search for a part of the cell.
 	edge = "\xff"
 )
@@ -49,21 +50,31 @@ type column struct {
 }
 
 // columns has a cell for each row of a chunk, in the columns that were searched lately.
-type columns map[column][]string
+type columns map[column]cells
+
+// cells lie end to end in one text.
+type cells struct {
+	text string
+	ends []int
+}
+
+func (col *column) code(c *codec) {
+	c.text(&col.path)
+	c.bool(&col.folded)
+}
 
 func compile(matches []Match) (tests []test, err error) {
 	fields := 0
 	for _, m := range matches {
-		t := test{needle: strings.ToValidUTF8(m.Text, "\ufffd")}
+		whole := column{folded: m.How != Equals}
+		t := test{needle: string(whole.appendText(nil, m.Text))}
 		switch m.How {
 		case Equals:
 			t.needle = edge + t.needle + edge
 		case StartsWith:
-			t.needle = edge + fold(t.needle)
+			t.needle = edge + t.needle
 		case Contains:
-			if t.needle = fold(t.needle); t.needle == "" {
-				t.needle = edge
-			}
+			t.needle = cmp.Or(t.needle, edge)
 		default:
 			return nil, client.Errorf(client.CodeInvalid, "a match is one of equals, starts with and contains")
 		}
@@ -75,10 +86,10 @@ func compile(matches []Match) (tests []test, err error) {
 			for i := range names {
 				names[i] = gjson.Escape(names[i])
 			}
-			t.columns = append(t.columns, column{strings.Join(names, "."), m.How != Equals})
+			t.columns = append(t.columns, column{strings.Join(names, "."), whole.folded})
 		}
 		if len(m.Fields) == 0 {
-			t.columns = []column{{folded: m.How != Equals}}
+			t.columns = []column{whole}
 		}
 		if tests, fields = append(tests, t), fields+len(t.columns); fields > maxFields {
 			return nil, client.Errorf(client.CodeTooLarge, "a search has at most %d fields", maxFields)
@@ -87,29 +98,20 @@ func compile(matches []Match) (tests []test, err error) {
 	return tests, nil
 }
 
-// fold makes texts equal that differ only in case.
-func fold(text string) string {
-	for i := range len(text) {
-		if text[i] > unicode.MaxASCII {
-			return strings.ToLower(strings.ToUpper(text)) // some capitals have two small forms
-		}
-	}
-	return strings.ToLower(text)
-}
-
 // judge gives a function that tells whether a row passes all the tests.
 func (kept *columns) judge(rows []row, tests []test) func(int) bool {
-	cells := make([][][]string, len(tests))
+	sought := make([][]cells, len(tests))
 	for i, t := range tests {
 		for _, col := range t.columns {
-			cells[i] = append(cells[i], kept.cells(rows, col))
+			sought[i] = append(sought[i], kept.cells(rows, col))
 		}
 	}
 	return func(row int) bool {
 		for i := range tests {
 			passed := false
-			for j := 0; !passed && j < len(cells[i]); j++ {
-				passed = strings.Contains(cells[i][j][row], tests[i].needle)
+			for j := 0; !passed && j < len(sought[i]); j++ {
+				in := &sought[i][j]
+				passed = strings.Contains(in.text[in.ends[row]:in.ends[row+1]], tests[i].needle)
 			}
 			if !passed {
 				return false
@@ -119,53 +121,66 @@ func (kept *columns) judge(rows []row, tests []test) func(int) bool {
 	}
 }
 
-func (kept *columns) cells(rows []row, col column) []string {
-	if cells, ok := (*kept)[col]; ok {
-		return cells
+func (kept *columns) cells(rows []row, col column) cells {
+	if made, ok := (*kept)[col]; ok {
+		return made
 	}
-	if len(*kept) >= maxColumns || *kept == nil {
+	if len(*kept) >= 2*maxFields || *kept == nil {
 		*kept = columns{}
 	}
-	cells := make([]string, len(rows))
+	var all []byte
+	ends := make([]int, len(rows)+1)
 	for i := range rows {
 		if rows[i].kind == client.KindValue {
-			cells[i] = col.cell(rows[i].value)
+			all = col.appendCell(all, rows[i].value)
 		}
+		ends[i+1] = len(all)
 	}
-	(*kept)[col] = cells
-	return cells
+	(*kept)[col] = cells{string(all), ends}
+	return (*kept)[col]
 }
 
-func (col column) cell(value string) (cell string) {
+func (col column) appendCell(cell []byte, value string) []byte {
 	if col.path == "" {
-		return col.framed(value)
+		return col.appendFramed(cell, value)
 	}
 	field := gjson.Get(value, col.path)
 	if !field.IsArray() {
-		return col.text(field)
+		return col.appendField(cell, &field)
 	}
-	var all strings.Builder
 	field.ForEach(func(_, element gjson.Result) bool {
-		all.WriteString(col.text(element))
+		cell = col.appendField(cell, &element)
 		return true
 	})
-	return all.String()
+	return cell
 }
 
-// text is empty for an object, an array, null and a missing field. A number is as it was written.
-func (col column) text(field gjson.Result) string {
+// appendField adds nothing for an object, an array, null or a missing field. A number is as it was written.
+func (col column) appendField(cell []byte, field *gjson.Result) []byte {
 	switch field.Type {
 	case gjson.String:
-		return col.framed(field.Str)
+		return col.appendFramed(cell, field.Str)
 	case gjson.Number, gjson.True, gjson.False:
-		return col.framed(field.Raw)
+		return col.appendFramed(cell, field.Raw)
 	}
-	return ""
+	return cell
 }
 
-func (col column) framed(text string) string {
-	if text = strings.ToValidUTF8(text, "\ufffd"); col.folded {
-		text = fold(text)
+func (col column) appendFramed(cell []byte, text string) []byte {
+	return append(col.appendText(append(cell, edge...), text), edge...)
+}
+
+// appendText adds valid UTF-8. In a folded column, texts that differ only in case become equal.
+func (col column) appendText(cell []byte, text string) []byte {
+	for _, r := range text {
+		switch {
+		case !col.folded:
+		case r >= utf8.RuneSelf:
+			r = unicode.ToLower(unicode.ToUpper(r)) // some capitals have two small forms
+		case 'A' <= r && r <= 'Z':
+			r += 'a' - 'A'
+		}
+		cell = utf8.AppendRune(cell, r)
 	}
-	return edge + text + edge
+	return cell
 }

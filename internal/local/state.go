@@ -11,6 +11,8 @@ import (
 type state struct {
 	replica
 	outbox
+	// searched has the columns that any tab has used, newest last. Each tab makes them before they are asked for.
+	searched []column
 }
 
 // event is one record, unless that is a snapshot. It sets one field.
@@ -22,7 +24,8 @@ type event struct {
 	landing   *landing
 	dismissed uint64
 	// marker is a new id for that.
-	marker string
+	marker   string
+	searched []column
 }
 
 func (e *event) code(c *codec) {
@@ -32,6 +35,7 @@ func (e *event) code(c *codec) {
 	optional(c, &e.landing, func(l *landing) { l.code(c) })
 	c.uint(&e.dismissed)
 	c.text(&e.marker)
+	list(c, &e.searched, (*column).code)
 }
 
 func (s *state) apply(number uint64, e *event) {
@@ -52,6 +56,9 @@ func (s *state) apply(number uint64, e *event) {
 		s.land(e.landing)
 	case e.dismissed != 0:
 		s.clashes = slices.DeleteFunc(s.clashes, func(w write) bool { return w.id == e.dismissed })
+	case e.searched != nil:
+		s.searched = append(s.searched, e.searched...)
+		s.searched = s.searched[max(0, len(s.searched)-maxFields):]
 	default:
 		s.turn, s.marker = number, e.marker
 	}
@@ -122,6 +129,7 @@ func (s *state) code(c *codec, sizes *[]uint64) {
 	c.uint(&s.through)
 	c.text(&s.cursor)
 	c.text(&s.secrets)
+	list(c, &s.searched, (*column).code)
 	c.text(&s.marker)
 	c.uint(&s.turn)
 	c.uint(&s.last)

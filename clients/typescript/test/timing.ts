@@ -43,16 +43,18 @@ export async function timeLocal(entry: string, device: string, phase: string, gr
   const [timed, tag] = [timer(took), `{${group}}`];
   const db = await timed(phase === "fill" ? "start the client, first visit" : "start the client", async () => ((await import(entry)) as typeof Library).open(device, { timeoutMs: 60_000, remember: false }));
   if (phase === "fill") {
-    await timed("fill", async () => (await db.local(group, { dir })).sync());
-    await new Promise((rest) => setTimeout(rest, 1000));
+    const copy = await db.local(group, { dir });
+    await timed("fill", () => copy.sync());
+    await timed("first search ever", () => copy.find({ where: [{ field: "name", contains: "q" }] }));
+    await new Promise((rest) => setTimeout(rest, 1500));
     return db.close().then(() => took);
   }
   const [copy, { keys }] = await timed("open, and a page of 20", () => db.local(group, { dir }).then(async (copy) => [copy, await copy.find({ limit: 20 })] as const));
   if (keys.length !== 20) throw new Error("the copy is not full");
   const nobody = (text: string) => copy.find({ limit: 20, where: [{ field: "name", contains: `q${text}` }] });
   await new Promise((types) => setTimeout(types, 1000));
-  await timed("first search, with no hit, 1 s later", () => nobody(""));
-  await timed("first search of another field", () => copy.find({ where: [{ field: "skills", equals: "q" }] }));
+  await timed("first search, with no hit, 1 s after opening", () => nobody(""));
+  await timed("first search of a new field", () => copy.find({ where: [{ field: "skills", equals: "q" }] }));
   for (const { key = "" } of keys.slice(0, 7)) {
     await timed("search, with no hit", () => nobody(key));
     await timed("search, with many", () => copy.find({ limit: 20, where: [{ field: "name", contains: "an" }] }));
