@@ -2,8 +2,8 @@ package client
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/commit"
@@ -20,11 +20,13 @@ type RequestID struct {
 	date *commit.IDDate
 }
 
-// datedID also matches what an app has added to the end of one.
-var datedID = regexp.MustCompile(`(?s)^rc(-?\d{1,19})~([0-9a-f]{32}.*)$`)
+// A drawn id is "rc", its date, "~" and a name that begins with 32 hexadecimal digits. In an app with members, "~m" and
+// the sender's address follow, which is zeros for the owner. An app may add to the end.
+const drawnDigits, addressDigits, dateDigits = 32, 16, 19
 
-// membersID matches the name of one that a member drew, or with zeros, the owner.
-var membersID = regexp.MustCompile(`^[0-9a-f]{32}~m([0-9a-f]{16})`)
+func beginsInHex(text string, digits int) bool {
+	return len(text) >= digits && strings.Trim(text[:digits], "0123456789abcdef") == ""
+}
 
 // DrawnBy has a new id name its sender, in an app with members. Each one's ids are its own, so under another's file it
 // would be a new request. Any goroutine may call it.
@@ -36,7 +38,8 @@ func (id RequestID) DrawnBy(c *Client) RequestID {
 }
 
 func (id RequestID) checkSender(member wire.ShortID) *Error {
-	if parts := membersID.FindStringSubmatch(id.name); id.date != nil && parts != nil && parts[1] != member.String() {
+	sender, named := strings.CutPrefix(id.name[min(drawnDigits, len(id.name)):], "~m")
+	if id.date != nil && named && beginsInHex(sender, addressDigits) && sender[:addressDigits] != member.String() {
 		return Errorf(CodeInvalid, "only the member, or the owner, whose client drew the request id can send it: read the history instead")
 	}
 	return nil
@@ -48,11 +51,12 @@ func DrawID(random wire.ID, now time.Time) RequestID {
 }
 
 func parseID(text string) RequestID {
-	if parts := datedID.FindStringSubmatch(text); parts != nil {
-		if ms, err := strconv.ParseInt(parts[1], 10, 64); err == nil {
+	head, name, _ := strings.Cut(text, "~")
+	if digits, drawn := strings.CutPrefix(head, "rc"); drawn && beginsInHex(name, drawnDigits) && len(strings.TrimPrefix(digits, "-")) <= dateDigits {
+		if ms, err := strconv.ParseInt(digits, 10, 64); err == nil && digits[0] != '+' {
 			date := commit.NewIDDate(wire.Time(ms))
 			date.Fix() // the caller has it
-			return RequestID{parts[2], date}
+			return RequestID{name, date}
 		}
 	}
 	return RequestID{name: text}
