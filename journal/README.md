@@ -247,6 +247,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Review of the release](review-of-the-release.md)
 - [Measuring where the time goes](where-the-time-goes.md)
 - [One beat](one-beat.md)
+- [Carriers](carriers.md)
 - [Timer slack](timer-slack.md)
 - [Compressed blocks for standbys](compressed-blocks.md)
 - [Wide arcs and the beat, beside version 0.5](beside-version-0.5.md)

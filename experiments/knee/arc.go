@@ -11,12 +11,13 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// voterUplinks are the Mbit/s of the reachable voters of three arcs among 2,560 peers, and standbyUplinks those of the standbys.
+// voterUplinks are the Mbit/s of the reachable voters of three arcs among 2,560 peers and of the worst, and standbyUplinks those of the standbys.
 var (
 	voterUplinks = map[string][]float64{
 		"best":    {30, 10, 100, 30, 10, 100, 30, 100, 10, 100},
 		"median":  {30, 10, 100, 30, 30, 10, 100, 30},
 		"unlucky": {30, 10, 30, 30, 10, 30, 30},
+		"dsl":     {10, 10, 10, 10, 10, 10, 10},
 	}
 	standbyUplinks = []float64{30, 10, 100}
 )
@@ -24,7 +25,8 @@ var (
 // arc is the one under load.
 type arc struct {
 	ring.Arc
-	holders []*holder
+	// reachable are the holders that vote and accept connections.
+	holders, reachable []*holder
 	// uplinks are those of its reachable voters.
 	uplinks []float64
 }
@@ -79,6 +81,9 @@ func chooseArc(r *simring.Ring, p *plan.Plan, hotKeys int) *arc {
 		h := &holder{Peer: r.Peer(m.ID), mbit: planned(m).Class.Link.UpMbit}
 		if mbit, set := mbits[m.ID]; set {
 			h.mbit = mbit
+		}
+		if slices.Contains(reachable(hot.Voters), m) {
+			a.reachable = append(a.reachable, h)
 		}
 		h.Surcharge = unsharedBytes
 		h.Intercept(h.count)

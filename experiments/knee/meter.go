@@ -60,8 +60,23 @@ func unsharedSignatures(entries []wire.Entry) (count int) {
 	return count
 }
 
+type shardsOf struct {
+	cohort wire.Hash
+	round  wire.Round
+}
+
+var unsharedInShard = map[shardsOf]int{}
+
 // unsharedBytes is the certificates that a message would also carry, less the Merkle paths that it would not.
 func unsharedBytes(m wire.Message) int {
+	switch m := m.(type) {
+	case *wire.Manifest: // it is sent before its shards
+		const shardBytes, mostShards = 1060, 53
+		unsharedInShard[shardsOf{m.Cohort, m.Round}] = unsharedBytes(m.Proposal) / min(int(m.Bytes-1)/shardBytes+1, mostShards)
+		return 0
+	case *wire.Shard:
+		return unsharedInShard[shardsOf{m.Cohort, m.Round}]
+	}
 	if shortcut, ok := m.(*wire.Shortcut); ok && shortcut.Votes != nil {
 		return (len(shortcut.Votes.Results) - 1) * certBytes
 	}

@@ -16,6 +16,8 @@ type Line interface {
 	BacklogFor(grant *wire.Grant) time.Duration
 	// Pace is about how many bytes a second leave meanwhile.
 	Pace() float64
+	// Hope is the most that it may carry in a second. Until it has met a queue, that is more than any home line but fibre.
+	Hope() float64
 	// Queueing is how long its last packets waited in queues beyond it, such as its modem's.
 	Queueing() time.Duration
 }

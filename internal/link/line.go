@@ -71,6 +71,14 @@ func (e *Endpoint) backlogUpTo(bytesEach int) time.Duration {
 // Pace is the bytes a second at which a backlog leaves. A burst can make the pacer's rate far too high for a while.
 func (e *Endpoint) Pace() float64 { return min(e.uplink.rate, e.uplink.capacity) }
 
+// Hope is the pacer's rate, which is only a cautious start until that has met a queue.
+func (e *Endpoint) Hope() float64 {
+	if !e.uplink.foundCapacity {
+		return max(e.uplink.rate, hopedRate)
+	}
+	return e.uplink.rate
+}
+
 // Queueing is the delay that the last packets met once they had left, as in a modem's queue.
 func (e *Endpoint) Queueing() time.Duration { return e.uplink.last.queue }
 

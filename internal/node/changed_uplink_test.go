@@ -6,15 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 func TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1720", "the slowed voter still coordinates") {
-		return
-	}
 	w := bySeat(t, func(_ int, peer *simring.PeerConfig) { peer.Link = lineOf(100) })
 	w.putEvery(60*time.Millisecond, 5*time.Second)
 	slowed := w.coordinator("k")

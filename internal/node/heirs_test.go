@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,8 @@ func TestABurstTakesTheRoleStraightToAnAmpleUplink(t *testing.T) {
 	require.Equal(t, w.voters("k")[3].ID(), coordinators[1].ID())
 }
 
-func TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc(t *testing.T) {
+// It may keep the role, since carriers make up for its line.
+func TestAVoterThatBoastsOfItsUplinkCostsABusyArcLittle(t *testing.T) {
 	t.Parallel()
 	w := bySeat(t, func(seat int, peer *simring.PeerConfig) {
 		if peer.Link = lineOf(60); seat == 0 || seat == 18 {
@@ -77,5 +79,14 @@ func TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc(t *testing.T) {
 	})
 	w.putEvery(8*time.Millisecond, 2*time.Second)
 	w.putEvery(25*time.Millisecond, 30*time.Second)
-	require.False(t, w.coordinator("k") == liar)
+	var waits []time.Duration
+	for range 11 {
+		call := w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: "k", Value: make([]byte, 1500)}}})
+		w.putEvery(25*time.Millisecond, 500*time.Millisecond)
+		_, err := call.Wait()
+		require.NoError(t, err)
+		waits = append(waits, call.Took)
+	}
+	slices.Sort(waits)
+	require.Less(t, waits[5], 6*80*time.Millisecond, "three round trips, a beat, half a trip for each round's carriers, and sending")
 }

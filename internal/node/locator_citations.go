@@ -128,8 +128,12 @@ func (lc *locator) tellCited(h *holding, unknown []citation) {
 func (lc *locator) pullProposed(h *holding, from wire.Key, m wire.Message) {
 	var entries []wire.Entry
 	switch m := m.(type) {
-	case *wire.Proposal, *wire.Forward:
-		entries = wire.ProposalIn(m).Block.Entries
+	case *wire.Proposal:
+		entries = m.Block.Entries
+	case *wire.Manifest, *wire.Shard:
+		if h.replica != nil {
+			from, entries = h.replica.Coordinator(), h.replica.TakeUnproved()
+		}
 	case *wire.DecidedRound:
 		entries = m.Entries
 	case *wire.Chain:

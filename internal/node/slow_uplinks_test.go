@@ -30,7 +30,7 @@ func TestACoordinatorAsSlowAsTheOthersStays(t *testing.T) {
 
 func TestACoordinatorOnOneMegabitStays(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ voters, valueBytes int }{{4, 30_000}, {19, 10_000}} {
+	for _, c := range []struct{ voters, valueBytes int }{{4, 30_000}, {7, 30_000}, {19, 30_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			if c.voters == 19 && openbug.Fails(t, "R233", "outcome_unknown") {
 				return

@@ -30,8 +30,8 @@ const (
 	maxRate = 12.5e6
 	// ampleRate is more than any line but fibre has.
 	ampleRate = 5e6
-	// A rate is measured again after rateLife, and then falls to no less than rateKept of itself:
-	// other traffic only ever makes it look slower.
+	// A rate is measured again after rateLife, and then falls to no less than rateKept of itself unless the link's
+	// pacer has slowed too: other traffic only ever makes it look slower.
 	rateLife = time.Minute
 	rateKept = 0.75
 
@@ -54,6 +54,8 @@ type Uplink struct {
 	load, bulk, peak float64
 	// proposed is the part of sent that was each cohort's proposals, and proposing their part of load.
 	proposed, proposing map[wire.Hash]float64
+	// spared is when the proposals that went through carriers would have left.
+	spared time.Duration
 	// last and lastBytes spare a broadcast from being sized for each receiver.
 	last      wire.Message
 	lastBytes int
@@ -89,10 +91,15 @@ func (u *Uplink) Send(to host.Addr, m wire.Message) {
 	u.Host.Send(to, m)
 }
 
+// count takes a proposal to have gone whole. Carriers cost half a round trip, which a faster coordinator would save.
 func (u *Uplink) count(m wire.Message, bytes int) {
-	if f, ok := m.(*wire.Forward); ok && f.To == 0 {
-		u.sentBulk += bytes // what it passes on goes elsewhere when it has no room
+	switch m := m.(type) {
+	case *wire.Shard:
+		u.sentBulk += bytes
 		return
+	case *wire.Manifest:
+		bytes = int(float64(m.Bytes) / sentShare)
+		u.spared = max(u.spared, u.Elapsed()) + time.Duration(float64(m.Bytes)/u.Pace()*float64(time.Second))
 	}
 	u.sent += bytes
 	if p := wire.ProposalIn(m); p != nil {
@@ -103,12 +110,34 @@ func (u *Uplink) count(m wire.Message, bytes int) {
 	}
 }
 
+// jammed reports whether a burst has filled the uplink, or would have without carriers.
+func (u *Uplink) jammed() bool { return u.Backlog()+max(u.spared-u.Elapsed(), 0) >= burstGap }
+
 // Backlog is the Line's.
 func (u *Uplink) Backlog() time.Duration {
 	if u.Line == nil {
 		return 0
 	}
 	return u.Line.Backlog()
+}
+
+// Queue is the Backlog, and what the last packets then waited in the modem.
+func (u *Uplink) Queue() time.Duration {
+	if u.Line == nil {
+		return 0
+	}
+	return u.Line.Backlog() + u.Line.Queueing()
+}
+
+// Pace is about how many bytes a second it carries. Before it has been measured that is a hope, so that sending finds out.
+func (u *Uplink) Pace() float64 {
+	switch {
+	case u.Line == nil || u.Line.LacksUDP():
+		return roster.SlowestLink
+	case u.rate == 0:
+		return max(u.Line.Hope(), 1)
+	}
+	return max(u.rate, u.Line.Pace())
 }
 
 // Owes reports whether a card's answers are queueing, so that its new reads should be refused. Work that is not
@@ -208,7 +237,14 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 	u.After(measureTime, func() {
 		u.trial = nil
 		if rate := max(t.rate(), t.shortRate); rate > 0 {
-			u.rate, u.nextTrial = max(rate, rateKept*u.rate), u.Elapsed()+rateLife
+			kept := rateKept * u.rate
+			if u.Line != nil && !u.Line.LacksUDP() {
+				kept = min(kept, u.Line.Pace())
+			}
+			if u.rate == 0 || rate < betterRatio*u.rate { // or else the link's pacer is still finding out how fast the line is
+				u.nextTrial = u.Elapsed() + rateLife
+			}
+			u.rate = max(rate, kept)
 		}
 	})
 	return u.rate > 0

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -37,9 +36,6 @@ func TestALoadThatAnUplinkCannotCarryIsNotTakenForItsRate(t *testing.T) {
 }
 
 func TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers(t *testing.T) {
-	if openbug.Fails(t, "R1601", "the voter to which the role goes") {
-		return
-	}
 	l := &line{voter: newVoter(t, 0), bytesPerSecond: cable}
 	require.Equal(t, -1, l.send(4*time.Second, 1e6))
 	require.NotEmpty(t, l.asks)

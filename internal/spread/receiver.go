@@ -6,16 +6,18 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Receiver puts back what a Sender has left out, and passes proposals on when it is asked to. It lasts for one epoch.
+// Receiver puts back what a Sender has left out, and carries shards when it is asked to. It lasts for one epoch.
 type Receiver struct {
-	Helper
+	Assembler
 	parcel.Inbox
 	log *blocklog.Log
 }
 
 // NewReceiver finds named cards in the blocks of a log.
 func NewReceiver(config Config, log *blocklog.Log) *Receiver {
-	return &Receiver{Helper: Helper{Config: config}, Inbox: parcel.Inbox{Store: config.Parcels}, log: log}
+	r := &Receiver{Inbox: parcel.Inbox{Store: config.Parcels}, log: log}
+	r.init(config)
+	return r
 }
 
 // Block is a proposal's whole block, unless it names a card that no kept block has had.

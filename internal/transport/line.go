@@ -33,6 +33,14 @@ func (l *Loop) Pace() float64 {
 	return l.socket.endpoint.Pace()
 }
 
+// Hope implements host.Line.
+func (l *Loop) Hope() float64 {
+	if l.socket == nil {
+		return 0
+	}
+	return l.socket.endpoint.Hope()
+}
+
 // Queueing implements host.Line.
 func (l *Loop) Queueing() time.Duration {
 	if l.socket == nil {

@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:tuple Proposal Reminder Ballot
+//msgp:tuple Proposal Reminder Ballot Timing
 
 // Proposal asks voters to sign a block.
 type Proposal struct {
@@ -31,6 +31,15 @@ type Ballot struct {
 	Cohort    Hash
 	Round     Round
 	Signature Signature
+	// Timings are for the proposals that have come as shards since the voter's last ballot. They are not signed.
+	Timings []Timing
+}
+
+// Timing is how a proposal's shards reached one voter.
+type Timing struct {
+	Round Round
+	// Millis is, by seat, how long after the manifest most of that carrier's had come, or the greatest number if they had not.
+	Millis []uint16
 }
 
 func (m *Proposal) about() Hash { return m.Cohort }

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -31,6 +31,20 @@ func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signature")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Timings)))
+	for za0001 := range z.Timings {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Timings[za0001].Round.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings", za0001, "Round")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Timings[za0001].Millis)))
+		for za0002 := range z.Timings[za0001].Millis {
+			o = msgp.AppendUint16(o, z.Timings[za0001].Millis[za0002])
+		}
+	}
 	return
 }
 
@@ -42,8 +56,8 @@ func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -61,13 +75,70 @@ func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signature")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Timings")
+		return
+	}
+	if zb0002 > z4a6c68b8limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Timings) >= int(zb0002) {
+		z.Timings = (z.Timings)[:zb0002]
+	} else {
+		z.Timings = make([]Timing, zb0002)
+	}
+	for za0001 := range z.Timings {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Timings[za0001].Round.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings", za0001, "Round")
+			return
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timings", za0001, "Millis")
+			return
+		}
+		if zb0004 > z4a6c68b8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Timings[za0001].Millis) >= int(zb0004) {
+			z.Timings[za0001].Millis = (z.Timings[za0001].Millis)[:zb0004]
+		} else {
+			z.Timings[za0001].Millis = make([]uint16, zb0004)
+		}
+		for za0002 := range z.Timings[za0001].Millis {
+			z.Timings[za0001].Millis[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Timings", za0001, "Millis", za0002)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ballot) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize() + z.Signature.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize() + z.Signature.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Timings {
+		s += 1 + z.Timings[za0001].Round.Msgsize() + msgp.ArrayHeaderSize + (len(z.Timings[za0001].Millis) * (msgp.Uint16Size))
+	}
 	return
 }
 
@@ -292,5 +363,71 @@ func (z *Reminder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reminder) Msgsize() (s int) {
 	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Timing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Round.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Millis)))
+	for za0001 := range z.Millis {
+		o = msgp.AppendUint16(o, z.Millis[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Round.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Millis")
+		return
+	}
+	if zb0002 > z4a6c68b8limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Millis) >= int(zb0002) {
+		z.Millis = (z.Millis)[:zb0002]
+	} else {
+		z.Millis = make([]uint16, zb0002)
+	}
+	for za0001 := range z.Millis {
+		z.Millis[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Millis", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Timing) Msgsize() (s int) {
+	s = 1 + z.Round.Msgsize() + msgp.ArrayHeaderSize + (len(z.Millis) * (msgp.Uint16Size))
 	return
 }

@@ -1,6 +1,6 @@
 # R1601: a growing load waits for the next question about room
 
-**Open.** An arc whose load jumps can stay for 15 s more with a coordinator that cannot carry it, and leave writes unanswered meanwhile. Nothing saved is lost.
+**Fixed.** An arc whose load jumped could stay for 15 s more with a coordinator that cannot carry it, and leave writes unanswered meanwhile. Nothing saved is lost.
 
 **Concerns** apps.
 
@@ -8,4 +8,6 @@
 
 **Shows.** In `target-storm`, seed 5300, the hottest arc's one voter on fibre said no at 3 s and yes at 18 s. [A patch](../../experiments/imports/README.md) asks again sooner, but [another test failed with it](../finding-the-faster-uplink.md).
 
-**Test.** `TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers`, marked.
+**Fix.** A coordinator asks again as soon as its load has doubled. Meanwhile [carriers](../carriers.md) send what its uplink cannot.
+
+**Test.** `TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers`.

@@ -1,6 +1,6 @@
 # R1720: an uplink's speed is learned late
 
-**Open.** A voter can take minutes to learn that its uplink is fast, or has slowed, so a busy arc can keep a slow coordinator for that long. Its requests wait longer meanwhile. Nothing is lost.
+**Fixed.** A voter could take minutes to learn that its uplink is fast, or has slowed, so a busy arc can keep a slow coordinator for that long. Its requests wait longer meanwhile. Nothing is lost.
 
 **Concerns** apps.
 
@@ -10,6 +10,6 @@ In `uplinks` the peers start on those lines. Three runs took over 120 s, 90 and 
 **Cause.** A peer times its uplink once a minute, and its figure falls by a quarter at most each time, since other traffic makes a line look slow. The link's pacer had the right rate within 3 s.
 A quiet voter also reads too low: a line of 100 Mbit/s read as 11, and a minute later as 20. Probably its probes wait in that pacer, which was still at its first guess of 8. A simulation of 19 voters, with no jitter or loss, did not show this half.
 
-**Why it stays.** It was found late. Believing a fall sooner could move the role between equals, and that has not been measured.
+**Fix.** A fall is believed at once if the link's pacer has slowed too. A figure that has risen by three quarters is measured again after 15 s, since the pacer was still probing. That second half has no test, and `newuplinks` was not run again.
 
 **Test.** `TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes`.

@@ -33,7 +33,9 @@ Delaying the sharing of large writes instead gave 5. Neither changes the case of
 
 On 3 Mbit/s lone writes of 15 and 30 kB kept their coordinator in twelve runs of 60, but one later run of 100 at 15 kB did not. There a flood of 120 kB stops no other app.
 
-**Tests.** `TestTheSlowestLinesAllowedServeThePeak`, `TestAFloodOfLargeWritesOnSlowUplinksStopsNoOtherApp`. `TestThreeMegabitsServeThePeak` is marked. `TestACoordinatorOnOneMegabitStays` is marked for 19 voters. With the later reminder its case of 4 passes, on the one seed that it has.
+**With [carriers](../carriers.md)** 3 Mbit/s serve the peak, and 7 voters on 1 Mbit/s save 100 writes of 30 kB in one term. With 19, writes of 10 kB are saved but can still cost a term, and those of 30 kB fail.
+
+**Tests.** `TestTheSlowestLinesAllowedServeThePeak`, `TestAFloodOfLargeWritesOnSlowUplinksStopsNoOtherApp`. `TestThreeMegabitsServeThePeak`. `TestACoordinatorOnOneMegabitStays` is marked for 19 voters. With the later reminder its case of 4 passes, on the one seed that it has.
 
 **Failed.** Measuring after each failover saved a few more with 4 and 7 voters, and prevented almost no failover. Telling the voters their true rate mended those sizes, and not 19.
 

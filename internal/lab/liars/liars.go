@@ -56,9 +56,10 @@ var behaviours = map[string]behaviour{
 	"boast":       {say: boast},
 	"slander":     {say: slander},
 	"never_ready": {say: neverReady},
-	"swallow":     asHelper(swallow),
-	"dawdle":      asHelper(dawdle),
-	"tamper":      asHelper(tamper),
+	"swallow":     asCarrier(swallow),
+	"dawdle":      asCarrier(dawdle),
+	"tamper":      asCarrier(tamper),
+	"starve":      asCarrier(starve),
 }
 
 // Behaviours lists the lies by name.
@@ -143,6 +144,10 @@ func (l *Liar) reword(to host.Addr, m wire.Message) wire.Message {
 	}
 	if say == nil {
 		return m
+	}
+	// A coordinator that lies sends its proposals whole, so that it can change them.
+	if manifest, ok := m.(*wire.Manifest); ok && manifest.Proposal != nil {
+		m = manifest.Proposal
 	}
 	said := say(l, to, m)
 	if said != m {

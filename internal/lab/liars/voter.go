@@ -101,7 +101,7 @@ func forge(l *Liar, to host.Addr, m wire.Message) wire.Message {
 // replay sends each message along with an old one, and gives old lineages for new.
 func replay(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	switch m.(type) {
-	case *wire.Located, *wire.Chain, *wire.Proposal, *wire.Forward, *wire.Ballot, *wire.ReadBallot, *wire.Receipt, *wire.Answers,
+	case *wire.Located, *wire.Chain, *wire.Proposal, *wire.Manifest, *wire.Shard, *wire.Ballot, *wire.ReadBallot, *wire.Receipt, *wire.Answers,
 		*wire.Complaint, *wire.TermEnd, *wire.Timeout, *wire.Pass, *wire.Standing, *wire.Invite, *wire.Readiness, *wire.SeatReport, *wire.Owed:
 	default:
 		return m

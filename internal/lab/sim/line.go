@@ -33,6 +33,14 @@ func (p *Process) Pace() float64 {
 	return p.endpoint.Pace()
 }
 
+// Hope implements host.Line.
+func (p *Process) Hope() float64 {
+	if p.endpoint == nil {
+		return 0
+	}
+	return p.endpoint.Hope()
+}
+
 // Queueing implements host.Line.
 func (p *Process) Queueing() time.Duration {
 	if p.endpoint == nil {

@@ -135,7 +135,7 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 		}
 	})
 	for name, c := range map[string]overload{
-		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 150},
+		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 200},
 		"large writes":       {homeArcs(1, 7, 10), 4, 24, putsOf(100_000), 5},
 		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450},
 		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 250},
@@ -205,9 +205,6 @@ func TestTheSlowestLinesAllowedServeThePeak(t *testing.T) {
 
 func TestThreeMegabitsServeThePeak(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R233", "writes answered at the peak") {
-		return
-	}
 	servesThePeak(t, 3)
 }
 

@@ -100,8 +100,10 @@ func (e *epoch) hear(w *world, from wire.Key, m wire.Message) {
 		if named := safety.RoundOf(m.Certified); named.After(e.shown) {
 			e.shown = named
 		}
-	case *wire.Forward:
-		e.hear(w, from, &m.Proposal)
+	case *wire.Manifest:
+		if m.Proposal != nil {
+			e.hear(w, from, m.Proposal)
+		}
 	case *wire.Chain:
 		for i := range m.Blocks {
 			e.addBlock(w, &m.Blocks[i])

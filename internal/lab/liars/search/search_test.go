@@ -35,9 +35,9 @@ func expectNothingFound(t *testing.T, game *Game, short uint64) {
 
 func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 400) }
 
-func TestNoLiarHarmsAgreementThroughHelpers(t *testing.T) { expectNothingFound(t, Forwards, 60) }
+func TestNoLiarHarmsAgreementThroughCarriers(t *testing.T) { expectNothingFound(t, Shards, 60) }
 
-func TestNoLyingHelperKeepsABusyArcFromServing(t *testing.T) { expectNothingFound(t, Helpers, 6) }
+func TestNoLyingCarrierKeepsABusyArcFromServing(t *testing.T) { expectNothingFound(t, Carriers, 6) }
 
 func TestNoLiarHarmsAClosingCohort(t *testing.T) { expectNothingFound(t, Closing, 100) }
 

@@ -30,27 +30,27 @@ func (w *world) importFor(d time.Duration) (waits []time.Duration) {
 	return waits
 }
 
-// Every uplink carries 10 Mbit/s, so the arc cannot do without helpers. All times are simulated.
-func TestLyingOrDeadHelpersOnlyDelayAnArcBriefly(t *testing.T) {
+// Every uplink carries 10 Mbit/s, so the arc cannot do without carriers. All times are simulated.
+func TestLyingOrDeadCarriersOnlyDelayAnArcBriefly(t *testing.T) {
 	t.Parallel()
-	for _, behaviour := range []string{"honest", "swallow", "dawdle", "tamper", "dead"} {
+	for _, behaviour := range []string{"honest", "swallow", "dawdle", "tamper", "starve", "dead"} {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, simring.Config{
 				World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
 			})
-			var helpers []*simring.Peer
+			var carriers []*simring.Peer
 			w.Filter(func(_, to *sim.Host, m wire.Message) bool {
-				if f, ok := m.(*wire.Forward); ok && f.To != 0 && !slices.Contains(helpers, w.Peer(to.ID())) {
-					helpers = append(helpers, w.Peer(to.ID()))
+				if shard, ok := m.(*wire.Shard); ok && shard.Carry && !slices.Contains(carriers, w.Peer(to.ID())) {
+					carriers = append(carriers, w.Peer(to.ID()))
 				}
 				return true
 			})
 			w.round()
 			term := w.Arc(0).Term
 			w.importFor(6 * time.Second)
-			require.NotEmpty(t, helpers)
-			switch bad := helpers[:min(len(helpers), faults)]; behaviour {
+			require.GreaterOrEqual(t, len(carriers), faults)
+			switch bad := carriers[:faults]; behaviour {
 			case "honest":
 			case "dead":
 				w.After(time.Second, func() {
@@ -62,7 +62,7 @@ func TestLyingOrDeadHelpersOnlyDelayAnArcBriefly(t *testing.T) {
 				w.corrupt(behaviour, bad)
 			}
 			first, later := w.importFor(8*time.Second), w.importFor(4*time.Second)
-			t.Logf("%d helpers; slowest %v; later median %v, slowest %v", len(helpers), first[len(first)-1], later[len(later)/2], later[len(later)-1])
+			t.Logf("%d carriers; slowest %v; later median %v, slowest %v", len(carriers), first[len(first)-1], later[len(later)/2], later[len(later)-1])
 			require.Less(t, first[len(first)-1], 2*time.Second)
 			require.Less(t, later[len(later)/2], 2*briskWrite)
 			require.Equal(t, term, w.Arc(0).Term, "the coordinator took the blame")
@@ -77,24 +77,27 @@ func TestReplayedProposalsKeepNoDeadCoordinatorInItsRole(t *testing.T) {
 		w := newWorld(t, simring.Config{
 			World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
 		})
-		var signed []*wire.Forward
+		var said []wire.Message
 		coordinator, liar := w.Coordinator(0), w.Voters(0)[voters-1]
 		coordinator.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-			if f, ok := m.(*wire.Forward); ok && (len(signed) == 0 || signed[0].Signature != f.Signature) {
-				signed = slices.Insert(signed, 0, f)
+			switch m.(type) {
+			case *wire.Manifest, *wire.Shard:
+				if !slices.Contains(said[:min(len(said), 1)], m) {
+					said = slices.Insert(said, 0, m)
+				}
 			}
 			return m
 		})
 		w.round()
 		w.importFor(6 * time.Second)
-		require.Greater(t, len(signed), 4, "set-up")
+		require.Greater(t, len(said), 40, "set-up")
 		coordinator.PowerOff()
 		liar.SetLink(sim.Link{RTT: 80 * time.Millisecond})
 		for i := 0; replays && i < 400; i++ {
 			liar.Process().After(time.Duration(i)*25*time.Millisecond, func() {
 				for _, p := range w.Peers {
 					if p != liar {
-						liar.Process().Send(p.Addr(), signed[i%4])
+						liar.Process().Send(p.Addr(), said[i%40])
 					}
 				}
 			})

@@ -1,0 +1,3 @@
+# Carriers
+
+(Figures follow.)
