@@ -123,7 +123,7 @@ func TestTablesThatAwaitDeletionCauseNoCompaction(t *testing.T) {
 	}))
 	s, err := Open(Config{Dir: "data", FS: nearlyFull{files}, Post: func(call func()) { call() }, Cramped: func(uint64) { compactions++ }})
 	require.NoError(t, err)
-	const looks = 20
+	const looks = 40
 	for i := range looks * lookBytes >> 16 {
 		s.Write([]kv.Change{{Key: fmt.Append(nil, "d", i%100), Value: make([]byte, 1<<16)}})
 	}

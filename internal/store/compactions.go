@@ -53,8 +53,11 @@ func (c *compactions) setGaveUp(at time.Time) {
 }
 
 func (f *files) beginCompaction() {
-	disk, _ := f.GetDiskUsage(f.ballast.dir) // with no answer, only the rest's end lets one through
-	f.compactions.begin(f.ballast.room(disk.AvailBytes))
+	disk, err := f.GetDiskUsage(f.ballast.dir) // with no answer, only the rest's end lets one through
+	left := f.ballast.room(disk.AvailBytes)
+	if f.compactions.begin(left); err == nil {
+		f.blobs.left.Store(left)
+	}
 }
 
 // withSpareRoom is withRoom for a compaction.

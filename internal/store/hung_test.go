@@ -71,7 +71,7 @@ func TestAReadThatHangsIsReportedUntilItEnds(t *testing.T) {
 		return nil
 	}))
 	s := open(t, files)
-	s.Write([]kv.Change{{Key: []byte("da"), Value: make([]byte, 1<<16)}, {Key: []byte("dk"), Value: []byte("v")}, {Key: []byte("dz"), Value: make([]byte, 1<<16)}})
+	s.Write([]kv.Change{{Key: []byte("da"), Value: make([]byte, 1<<16)}, {Key: []byte("dk"), Value: make([]byte, 1<<16)}, {Key: []byte("dz"), Value: make([]byte, 1<<16)}})
 	require.NoError(t, s.Close())
 	s = open(t, files)
 	defer s.Close()
@@ -79,6 +79,6 @@ func TestAReadThatHangsIsReportedUntilItEnds(t *testing.T) {
 	go func() { read <- s.Get([]byte("dk")) }()
 	assert.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(s.Hung()), "has not finished a read") }, 3*kv.HungAfter, 100*time.Millisecond)
 	close(released)
-	require.Equal(t, "v", string(<-read))
+	require.Len(t, <-read, 1<<16)
 	require.Eventually(t, func() bool { return s.Hung() == nil }, time.Minute, time.Millisecond)
 }

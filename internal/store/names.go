@@ -17,7 +17,7 @@ var (
 	ownName = regexp.MustCompile(`^(\d{6,}(\.sst|\.blob|\.log|-s[0-9a-f]{8}\.log)|(MANIFEST|OPTIONS)-\d{6,}|temporary\.\d{6,}\.dbtmp|` +
 		`marker\.(manifest|format-version)\.\d{6,}\..+|LOCK|` + ownerPrefix + `[0-9a-f]{8,16}|` + BallastFile + `)$`)
 	pebblesLog   = regexp.MustCompile(`^(\d+)\.log$`)
-	pebblesOther = regexp.MustCompile(`^(?:MANIFEST-|OPTIONS-)?(\d+)(?:\.sst)?$`)
+	pebblesOther = regexp.MustCompile(`^(?:MANIFEST-|OPTIONS-)?(\d+)(?:\.sst|\.blob)?$`)
 )
 
 // Pebble numbers all its files from one count. So a log that is logLead beyond the rest, as a date would be, is not its own.

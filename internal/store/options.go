@@ -12,31 +12,42 @@ func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.files,
 		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble takes its write buffers out of the cache's size.
 		CacheSize:                   int64(memory - memory/recentShare - memory/stagedShare - memory/filterShare),
-		MemTableSize:                min(memory/5, 64<<20),
+		MemTableSize:                s.flushBytes(),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       48,
-		MaxOpenFiles:                500,
-		Logger:                      logger{s.check},
+		// A flush's tables hold only its keys, and each compaction of them rewrites the base level. So that is small, and they wait.
+		L0CompactionThreshold: 16,
+		L0StopWritesThreshold: 64,
+		LBaseMaxBytes:         int64(4 * s.flushBytes()),
+		MaxOpenFiles:          500,
+		Logger:                logger{s.check},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { s.check(unlessNoRoom(err)) },
-			CompactionBegin: func(pebble.CompactionInfo) { s.files.beginCompaction() },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.config.Fatal(s.corrupt(info.Details)) },
+			BackgroundError:      func(err error) { s.check(unlessNoRoom(err)) },
+			CompactionBegin:      func(pebble.CompactionInfo) { s.files.beginCompaction() },
+			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { s.files.beginCompaction() },
+			BlobFileRewriteEnd:   s.endRewrite,
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { s.config.Fatal(s.corrupt(info.Details)) },
 		},
 	}
-	options.TargetFileSizes[0] = int64(s.tableBytes())
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = int64(s.tableBytes()) << min(level, 3)
+	}
+	options.Experimental.LevelMultiplier = 6
+	options.Experimental.ReadSamplingMultiplier = -1        // reads wear no flash
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // later levels inherit it
 	// Sealed values and hashes do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.FileCacheShards = 1
+	options.Experimental.ValueSeparationPolicy = s.files.blobs.policy
 	// The usual scheduler wakes ten times a second to see whether more compactions are allowed.
 	// The number here is fixed at one, so the same scheduler without its ticker misses nothing.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return options
 }
+
+func (s *Store) flushBytes() uint64 { return min(s.config.MemoryBytes/5, 64<<20) }
 
 // tableBytes is the size of the newest tables. Large write buffers would make many of the usual
 // size, and each must be created and synced.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -43,10 +44,13 @@ func (r *reads) longestWait() (longest time.Duration) {
 func (f *files) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	defer f.reads.end(f.reads.begin())
 	file, err := f.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		file = timedFile{file, &f.reads}
 	}
-	return timedFile{file, &f.reads}, nil
+	if strings.HasSuffix(name, blobSuffix) {
+		return f.guardBlob(name, file, err)
+	}
+	return file, err
 }
 
 type timedFile struct {

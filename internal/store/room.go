@@ -46,7 +46,7 @@ func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
 func (s *Store) room() room {
 	metrics := s.db.Metrics()
 	logs := uint64(s.log.bytes.Load())
-	r := room{used: metrics.DiskSpaceUsage() + logs, forLogs: busyLogBytes - min(busyLogBytes, logs), returning: metrics.Table.ObsoleteSize}
+	r := room{used: metrics.DiskSpaceUsage() + logs, forLogs: busyLogBytes - min(busyLogBytes, logs), returning: metrics.Table.ObsoleteSize + metrics.BlobFiles.ObsoleteSize}
 	r.compacting = uint64(max(metrics.Compact.InProgressBytes, 0))
 	disk, err := s.files.GetDiskUsage(s.config.Dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
@@ -56,6 +56,9 @@ func (s *Store) room() room {
 	s.check(err)
 	r.left = s.ballast.room(disk.AvailBytes)
 	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
+	s.files.blobs.left.Store(r.left)
+	s.files.blobs.working.Store(r.working)
+	s.files.blobs.unordered.Store(min(metrics.BlobFiles.LiveSize, mostBlobFiles*s.flushBytes()))
 	s.nearEnd.Store(r.left < max(r.working, minWorkingBytes))
 	return r
 }

@@ -228,6 +228,11 @@ func TestAStoreWaitsOnAFullDiskAlsoAtItsStartAndThenGoesOn(t *testing.T) {
 
 func TestACompactionThatLacksRoomLeavesTheLastOfItToTheLog(t *testing.T) {
 	t.Parallel()
+	t.Run("of tables", func(t *testing.T) { purgeWithoutRoom(t, leastBlobBytes-1) })
+	t.Run("of blob files", func(t *testing.T) { purgeWithoutRoom(t, modelValueBytes/16) })
+}
+
+func purgeWithoutRoom(t *testing.T, valueBytes int) {
 	disk, emptied := newModelDisk(2*modelDiskBytes, habits{}), make(chan struct{})
 	purge := func(s *Store) {
 		done := make(chan struct{})
@@ -235,13 +240,13 @@ func TestACompactionThatLacksRoomLeavesTheLastOfItToTheLog(t *testing.T) {
 		<-done
 	}
 	onModel(t, disk, nil, func(s *Store) {
-		const values = 16
+		values := 16 * modelValueBytes / valueBytes
 		for n := range values {
-			save(s, n, make([]byte, modelValueBytes))
+			s.Write([]kv.Change{{Key: modelKey(n), Value: make([]byte, valueBytes)}})
 		}
 		purge(s)
-		for n := range values { // so that every table must be rewritten
-			s.Write([]kv.Change{{Key: append(modelKey(n), 0)}})
+		for n := 0; n < values; n += values / 16 { // so that every file must be rewritten
+			s.Write([]kv.Change{{Key: modelKey(n)}})
 		}
 		s.emptyLog(func() { emptied <- struct{}{} })
 		<-emptied
@@ -256,7 +261,7 @@ func TestACompactionThatLacksRoomLeavesTheLastOfItToTheLog(t *testing.T) {
 		disk.enlarge(modelDiskBytes)
 		purge(s)
 		assert.False(t, s.purger.cutShort.Load())
-		assert.Len(t, s.Get(modelKey(2)), modelValueBytes)
+		assert.Len(t, s.Get(modelKey(2)), valueBytes)
 	})
 }
 
