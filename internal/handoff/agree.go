@@ -84,12 +84,12 @@ func (k *Copy) addScanners(want int) {
 
 func (k *Copy) stepVouch() {
 	now, faults := k.host.Elapsed(), k.cohort.Faults()
-	vouch, agreeing, all := k.commonestVouch()
-	if agreeing > faults {
+	_, agreeing, all := k.commonestVouch()
+	if vouch, parts := k.furthestVouch(0); vouch != nil {
 		if k.audit != nil {
 			k.compare(vouch)
 		} else {
-			k.beginFetch(vouch)
+			k.beginFetch(vouch, parts)
 		}
 		return
 	}

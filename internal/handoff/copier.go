@@ -1,11 +1,11 @@
 // Package handoff makes verified, resumable copies of arcs.
 //
 // A receiver surveys a cohort's voters, picks a height, and asks them all to keep a snapshot at
-// that height. A few of them scan theirs into a manifest of bucket hashes and sign for it. The
-// receiver then fetches the buckets that differ from its own, from any voter with the snapshot.
+// that height. A few of them scan theirs into a manifest of bucket hashes and sign for it. Meanwhile the
+// receiver fetches the buckets that differ from its own, from any voter with the snapshot.
 //
 // Invariants:
-//   - Nothing is written unless it hashes to a bucket of a manifest that more than f voters of one panel signed.
+//   - Nothing is written unless it hashes to a bucket of a manifest, or of its beginning, that more than f voters of one panel signed.
 //   - A copy is done only when every bucket of one manifest matches and the disk has synced.
 //   - A signature counts only for the question that it names, whoever delivered it.
 //   - A whole copy is not changed until its verified replacement is on the disk.
@@ -76,10 +76,12 @@ type Copier struct {
 	// urgentPieces counts those that have come for copies that a seat waits for.
 	urgentPieces uint64
 
-	snapshots       []*snapshot
-	scanTurn        int
-	scanner, reaper *host.Alarm
-	driving         map[wire.Hash]pace
+	snapshots []*snapshot
+	scanTurn  int
+	// scanning and serving are set while a slice or a piece is being read.
+	scanning, serving bool
+	scanner, reaper   *host.Alarm
+	driving           map[wire.Hash]pace
 	// lastTurns has the uploadTurn of each receiver's last piece, since the uploader was last idle.
 	lastTurns map[wire.Key]uint64
 

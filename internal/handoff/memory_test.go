@@ -32,7 +32,7 @@ func TestACopyDoesNotStayInMemory(t *testing.T) {
 	for len(writer.left) > 0 {
 		writer.addBucket(source)
 	}
-	buckets, err := parseManifest(writer.manifest, txn.Ranges(testArc))
+	buckets, err := parseManifest(writer.manifest, txn.Ranges(testArc), true)
 	require.NoError(t, err)
 
 	disk, err := store.Open(store.Config{Dir: t.TempDir() + "/data", MostlyAbsent: txn.MemoPrefix, Post: func(call func()) { call() }})

@@ -31,8 +31,9 @@ func soundAsk(t *identity.Trust, ask *wire.CopyAsk) bool {
 
 // soundReport checks that a report is its voter's, and vouches for no state but the one asked about.
 func soundReport(t *identity.Trust, m *wire.CopyReport) bool {
-	q, vouch := &m.Standing.Question, m.Standing.Vouch
-	if vouch != nil && (!q.Hold || vouch.Base.Cohort != q.Cohort || vouch.Base.Height != q.Height) {
+	q, vouch, parts := &m.Standing.Question, m.Standing.Vouch, m.Standing.Parts
+	asked := func(base *wire.Base) bool { return q.Hold && base.Cohort == q.Cohort && base.Height == q.Height }
+	if vouch != nil && !asked(&vouch.Base) || parts != nil && !asked(&parts.Base) {
 		return false
 	}
 	return t.Verify(identity.Claim{Key: q.Voter, Digest: t.Digest(purposeStanding, &m.Standing), Signature: m.Signature})
@@ -66,5 +67,6 @@ func supersedes(a, b *wire.CopyStanding) bool {
 		}
 		return int(s.Holding)
 	}
-	return cmp.Or(cmp.Compare(a.Question.Seq, b.Question.Seq), cmp.Compare(progress(a), progress(b)), cmp.Compare(a.Height, b.Height)) >= 0
+	return cmp.Or(cmp.Compare(a.Question.Seq, b.Question.Seq), cmp.Compare(progress(a), progress(b)),
+		len(partsOf(a))-len(partsOf(b)), cmp.Compare(a.Height, b.Height)) >= 0
 }

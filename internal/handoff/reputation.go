@@ -55,7 +55,7 @@ func (r *reputation) windowIsFull() bool {
 func (v *voter) serves() bool { return !v.gone && v.says(wire.HoldingNow) }
 
 func (k *Copy) offers(v *voter, f *fetch) bool {
-	return v.serves() && (f.bucket != nil || v.standing.Vouch != nil && v.standing.Vouch.Manifest == k.vouch.Manifest)
+	return v.serves() && (f.bucket != nil || v.vouchesFor(k.vouch))
 }
 
 // pickHolder returns the seat best placed to take a fetch, or -1.

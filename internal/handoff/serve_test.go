@@ -113,11 +113,11 @@ func TestAReceiverThatAsksForMuchGetsOnlyItsTurn(t *testing.T) {
 func TestManifestMustTileTheArc(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
 	whole := emptyManifest(w)
-	_, err := parseManifest(whole, arcRanges(w.cohort))
+	_, err := parseManifest(whole, arcRanges(w.cohort), true)
 	require.NoError(t, err)
 	beyond := wire.Append(nil, &wire.Bucket{End: []byte("z")})
 	for _, manifest := range [][]byte{nil, whole[:len(whole)-1], beyond, append(beyond, whole...), append(whole, whole...)} {
-		_, err := parseManifest(manifest, arcRanges(w.cohort))
+		_, err := parseManifest(manifest, arcRanges(w.cohort), true)
 		require.Error(t, err)
 	}
 }

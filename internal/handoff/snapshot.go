@@ -31,7 +31,8 @@ type snapshot struct {
 	base     wire.Base
 	recall   recall
 	writer   *manifestWriter // nil except during a scan
-	manifest []byte
+	manifest []byte          // as far as any scan has got
+	parts    []part
 	vouch    *wire.Vouch // nil until a scan ends
 	// auditing asks for a scan that trusts no remembered hash, and audited says that the vouch is from one.
 	auditing, audited bool
@@ -137,39 +138,53 @@ func (s *snapshot) awaitedByCopy() bool {
 
 // scanSlice hashes a little of one snapshot. They take turns, so a large arc holds up no small one.
 func (c *Copier) scanSlice() {
-	for range c.snapshots {
+	for i := 0; i < len(c.snapshots) && !c.scanning; i++ {
 		c.scanTurn = (c.scanTurn + 1) % len(c.snapshots)
-		s := c.snapshots[c.scanTurn]
-		if !s.wantsScan() {
-			continue
+		if s := c.snapshots[c.scanTurn]; s.wantsScan() {
+			c.scan(s)
+			return
 		}
-		c.scan(s)
+	}
+}
+
+// scan reads aside, so that a slow disk holds up no vote. Nothing else touches the writer meanwhile.
+func (c *Copier) scan(s *snapshot) {
+	if s.writer == nil {
+		s.writer = &manifestWriter{left: arcRanges(s.cohort), audits: s.auditing}
+		if !s.auditing {
+			s.writer.known = s.recall.reusable()
+		}
+	}
+	w, state := s.writer, s.state
+	c.scanning = true
+	state.Aside(func() {
+		for hashed := uint64(0); hashed < sliceBytes && len(w.left) > 0; {
+			hashed += w.addBucket(state)
+		}
+	}, func() {
+		if c.scanning = false; s.writer == w && slices.Contains(c.snapshots, s) {
+			c.scanned(s)
+		}
 		if slices.ContainsFunc(c.snapshots, (*snapshot).awaitedByCopy) {
 			c.scanner.Within(c.scanPause())
 		} else {
 			c.scanner.Within(busyScanPause)
 		}
-		return
-	}
+	})
 }
 
-func (c *Copier) scan(s *snapshot) {
-	if s.writer == nil {
-		s.writer = &manifestWriter{left: arcRanges(s.cohort)}
-		if !s.auditing {
-			s.writer.known = s.recall.reusable()
-		}
-	}
+// scanned tells the receivers if a slice has ended a part, or the whole.
+func (c *Copier) scanned(s *snapshot) {
 	w := s.writer
-	for hashed := uint64(0); hashed < sliceBytes && len(w.left) > 0; {
-		hashed += w.addBucket(s.state)
+	if len(w.left) > 0 && len(w.parts) <= len(s.parts) {
+		return
 	}
-	if len(w.left) == 0 {
+	if s.manifest, s.parts = w.manifest, w.parts; len(w.left) == 0 {
 		c.config.Hashes.remember(s.recall, w.leaves)
-		s.writer, s.manifest, s.audited = nil, w.manifest, s.auditing
+		s.writer, s.audited = nil, w.audits
 		s.vouch = &wire.Vouch{Base: s.base, Manifest: sha256.Sum256(s.manifest)}
-		c.reportAll(s)
 	}
+	c.reportAll(s)
 }
 
 func (c *Copier) scanPause() time.Duration {

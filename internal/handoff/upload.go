@@ -67,10 +67,18 @@ func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 
 // uploadNext serves one fetch, if any may go now.
 func (c *Copier) uploadNext() {
-	now := c.config.Host.Elapsed()
-	if next := c.nextUpload(now); next >= 0 {
-		c.serve(next, now)
+	if c.serving {
+		return
 	}
+	if next := c.nextUpload(c.config.Host.Elapsed()); next >= 0 {
+		c.serve(next)
+	} else {
+		c.awaitUpload()
+	}
+}
+
+func (c *Copier) awaitUpload() {
+	now := c.config.Host.Elapsed()
 	if slices.ContainsFunc(c.uploads, func(u upload) bool { return u.urgent }) {
 		c.uploader.Within(c.uploading.wait(now))
 	} else if len(c.uploads) > 0 {
@@ -93,12 +101,23 @@ func (c *Copier) nextUpload(now time.Duration) (next int) {
 	return next
 }
 
-func (c *Copier) serve(i int, now time.Duration) {
+func (c *Copier) serve(i int) {
 	u := c.uploads[i]
 	c.uploadTurn++
 	c.uploads, c.lastTurns[u.to.ID] = slices.Delete(c.uploads, i, i+1), c.uploadTurn
-	piece, read := c.pieceFor(u.fetch)
-	sent := encodedBytes(piece)
+	piece, state := c.pieceFor(u.fetch)
+	read := piece.Filler
+	if c.serving = true; state == nil {
+		c.sendPiece(u, piece, read)
+		return
+	}
+	state.Aside(func() { piece, read = makePiece(state, u.fetch) }, func() { c.sendPiece(u, piece, read) })
+}
+
+func (c *Copier) sendPiece(u upload, piece *wire.CopyPiece, read uint64) {
+	defer c.awaitUpload()
+	now, sent := c.config.Host.Elapsed(), encodedBytes(piece)
+	c.serving = false
 	switch {
 	case !u.urgent && c.trickle.on(now):
 		piece.Priority = wire.CopyTrickles
@@ -112,20 +131,20 @@ func (c *Copier) serve(i int, now time.Duration) {
 	}
 }
 
-func (c *Copier) pieceFor(fetch *wire.CopyFetch) (piece *wire.CopyPiece, read uint64) {
-	if s := c.findSnapshot(fetch.Cohort, fetch.Height); s != nil && s.state != nil {
-		if fetch.Filler > 0 && c.config.Declared != nil {
-			filler := min(fetch.Filler, bucketBytes)
-			return &wire.CopyPiece{Salt: fetch.Salt, Filler: filler}, filler
-		}
-		if len(fetch.End) == 0 && s.vouch != nil {
-			return &wire.CopyPiece{Salt: fetch.Salt, Data: s.manifest}, 0
-		}
-		// A snapshot is of the whole store, and only this arc's data may leave it.
-		wanted := kv.Range{Start: fetch.Start, End: fetch.End}
-		if slices.ContainsFunc(arcRanges(s.cohort), func(r kv.Range) bool { return inside(wanted, r) }) {
-			return makePiece(s.state, fetch)
-		}
+// pieceFor gives the state to read, if the fetch is for records that may be sent, and otherwise the answer.
+func (c *Copier) pieceFor(fetch *wire.CopyFetch) (piece *wire.CopyPiece, state kv.Snapshot) {
+	piece = &wire.CopyPiece{Salt: fetch.Salt}
+	wanted := kv.Range{Start: fetch.Start, End: fetch.End}
+	switch s := c.findSnapshot(fetch.Cohort, fetch.Height); {
+	case s == nil || s.state == nil:
+	case fetch.Filler > 0 && c.config.Declared != nil:
+		piece.Filler = min(fetch.Filler, bucketBytes)
+	case len(fetch.End) == 0:
+		piece.Data = s.manifestNamed(fetch.Start)
+	// A snapshot is of the whole store, and only this arc's data may leave it.
+	case slices.ContainsFunc(arcRanges(s.cohort), func(r kv.Range) bool { return inside(wanted, r) }):
+		return piece, s.state
 	}
-	return &wire.CopyPiece{Salt: fetch.Salt, Gone: true}, 0
+	piece.Gone = piece.Filler == 0 && piece.Data == nil
+	return piece, nil
 }

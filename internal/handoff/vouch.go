@@ -111,7 +111,7 @@ func (c *Copier) report(q *wire.CopyQuestion, s *snapshot) *wire.CopyReport {
 	case s.state == nil:
 		standing.Holding = wire.HoldingSoon
 	default:
-		standing.Holding, standing.Vouch = wire.HoldingNow, s.vouch
+		standing.Holding, standing.Vouch, standing.Parts = wire.HoldingNow, s.vouch, s.partsVouch()
 	}
 	m := SignReport(c.config.Trust, c.config.Signer, standing)
 	if standing.Vouch != nil && q.Scan && len(s.manifest) <= shortManifestBytes {

@@ -54,7 +54,7 @@ type peer struct {
 	signer                    identity.Signer
 	copier                    *Copier
 	synced                    *kv.Memory
-	height                    uint64
+	height, readRate          uint64
 	scanned                   int
 	life, openSnapshots       int
 	public, holds, dead, busy bool
@@ -265,6 +265,16 @@ func (s countedSnapshot) Scan(within kv.Range, visit func(key, value []byte) boo
 		s.p.scanned += len(key) + len(value)
 		return visit(key, value)
 	})
+}
+
+// Aside takes as long as the peer's disk does.
+func (s countedSnapshot) Aside(read, done func()) {
+	before := s.p.scanned
+	if read(); s.p.readRate == 0 {
+		done()
+	} else {
+		s.p.After(timeFor(uint64(s.p.scanned-before), s.p.readRate), done)
+	}
 }
 
 func (s countedSnapshot) Close() { s.p.openSnapshots-- }

@@ -124,5 +124,11 @@ func (m *Memory) Clone() *Memory { return &Memory{tree: m.tree.Copy(), bytes: m.
 // Snapshot is as in Disk.
 func (m *Memory) Snapshot() Snapshot { return m.Clone() }
 
+// Aside implements Snapshot.
+func (m *Memory) Aside(read, done func()) {
+	read()
+	done()
+}
+
 // Close implements Snapshot.
 func (m *Memory) Close() {}

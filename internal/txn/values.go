@@ -44,3 +44,21 @@ func (b *block) saveValue(c *cell) {
 		b.set(valueKey(c.key), stored, nil)
 	}
 }
+
+// IsApart reports whether a stored key is that of a value which its head has the stub of.
+func IsApart(key []byte) bool { return len(key) > 1 && key[0] == 'd' && space(key[1]) == spaceValue }
+
+// ScanStubs visits a range of such keys, and reads only their heads. It passes over any that do not decode. visit must keep no bytes.
+func ScanStubs(state kv.Reader, within kv.Range, visit func(key, stub []byte, valueBytes int) bool) {
+	heads := kv.Range{Start: spaceHead.twin(within.Start), End: spaceHead.twin(within.End), Borrows: true}
+	heads.End[1] += within.End[1] - byte(spaceValue) // the last arc's ends with the space
+	var key []byte
+	var head wire.Head
+	state.Scan(heads, func(headKey, value []byte) bool {
+		if _, err := head.UnmarshalMsg(value); err != nil || head.Apart == 0 {
+			return true
+		}
+		key = append(append(key[:0], 'd', byte(spaceValue)), headKey[2:]...)
+		return visit(key, head.Value, int(head.Apart))
+	})
+}

@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:64
-//msgp:tuple Bucket Vouch CopyQuestion CopyAsk CopyStanding CopyReport CopyFetch CopyPiece
+//msgp:tuple Bucket Vouch PartsVouch CopyQuestion CopyAsk CopyStanding CopyReport CopyFetch CopyPiece
 
 // Bucket is one line of a manifest, which is its buckets' encodings end to end. A bucket starts
 // where the one before it ends, or at the start of the arc's next range.
@@ -16,6 +16,12 @@ type Bucket struct {
 type Vouch struct {
 	Base     Base
 	Manifest Hash
+}
+
+// PartsVouch is the same word for ever longer beginnings of that manifest.
+type PartsVouch struct {
+	Base      Base
+	Manifests []Hash
 }
 
 // CopyQuestion asks a voter where it stands and, if Hold is set, to keep its state at Height for a
@@ -65,6 +71,7 @@ type CopyStanding struct {
 	Shared  []uint64
 	Holding CopyHolding
 	Vouch   *Vouch
+	Parts   *PartsVouch
 }
 
 // CopyReport answers a CopyAsk.
@@ -75,8 +82,8 @@ type CopyReport struct {
 	Manifest Blob
 }
 
-// CopyFetch asks for the records from Start up to End in a snapshot, or for its manifest if
-// End is empty.
+// CopyFetch asks for the records from Start up to End in a snapshot. If End is empty, it asks for
+// the manifest or part whose hash is Start.
 type CopyFetch struct {
 	Cohort Hash
 	Height uint64

@@ -502,8 +502,8 @@ func (z *CopyReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStanding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Question.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Question")
@@ -532,6 +532,25 @@ func (z *CopyStanding) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Parts == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Parts.Base.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", "Base")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Parts.Manifests)))
+		for za0002 := range z.Parts.Manifests {
+			o, err = z.Parts.Manifests[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", "Manifests", za0002)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -543,8 +562,8 @@ func (z *CopyStanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Question.UnmarshalMsg(bts)
@@ -624,6 +643,54 @@ func (z *CopyStanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Parts = nil
+	} else {
+		if z.Parts == nil {
+			z.Parts = new(PartsVouch)
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			return
+		}
+		bts, err = z.Parts.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", "Base")
+			return
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", "Manifests")
+			return
+		}
+		if zb0006 > z0a008bb2limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Parts.Manifests) >= int(zb0006) {
+			z.Parts.Manifests = (z.Parts.Manifests)[:zb0006]
+		} else {
+			z.Parts.Manifests = make([]Hash, zb0006)
+		}
+		for za0002 := range z.Parts.Manifests {
+			bts, err = z.Parts.Manifests[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", "Manifests", za0002)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -635,6 +702,87 @@ func (z *CopyStanding) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Vouch.Base.Msgsize() + z.Vouch.Manifest.Msgsize()
+	}
+	if z.Parts == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Parts.Base.Msgsize() + msgp.ArrayHeaderSize
+		for za0002 := range z.Parts.Manifests {
+			s += z.Parts.Manifests[za0002].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartsVouch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Manifests)))
+	for za0001 := range z.Manifests {
+		o, err = z.Manifests[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifests", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartsVouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Base.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Manifests")
+		return
+	}
+	if zb0002 > z0a008bb2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Manifests) >= int(zb0002) {
+		z.Manifests = (z.Manifests)[:zb0002]
+	} else {
+		z.Manifests = make([]Hash, zb0002)
+	}
+	for za0001 := range z.Manifests {
+		bts, err = z.Manifests[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifests", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartsVouch) Msgsize() (s int) {
+	s = 1 + z.Base.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Manifests {
+		s += z.Manifests[za0001].Msgsize()
 	}
 	return
 }

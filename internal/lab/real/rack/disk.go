@@ -61,11 +61,11 @@ func replaceDir(to, from string) error {
 	})
 }
 
-// damage flips one bit in each of the store's tables and logs.
+// damage flips one bit in each of the store's tables, blob files and logs.
 func damage(dir string, random *rand.Rand) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if kind := filepath.Ext(entry.Name()); kind == ".sst" || kind == ".log" {
+		if kind := filepath.Ext(entry.Name()); kind == ".sst" || kind == ".blob" || kind == ".log" {
 			err = errors.Join(err, flipBit(filepath.Join(dir, entry.Name()), random))
 		}
 	}
