@@ -17,14 +17,17 @@ import (
 // leastMisses is how many searches in vain make a filter worth its memory. A quiet peer has none.
 const leastMisses = 4096
 
+// A filter has bitsPerKey for twice the keys that the last one came to have, but at least one part in leastFilter of its most.
+const bitsPerKey, leastFilter = 10, 8
+
 // filter has every key of its range that exists, once it is whole. Deleted keys stay in it, so it
 // fills up in time. That shows as searches in vain, and then it is replaced.
 type filter struct {
 	seed  maphash.Seed
 	words []atomic.Uint64
 	whole atomic.Bool
-	// scanned is how many keys it began with. It may be read once the filter is whole.
-	scanned int
+	// scanned is how many keys it began with. It may be read once the filter is whole. written counts the rest.
+	scanned, written int
 }
 
 func (f *filter) bitsOf(key []byte) (*atomic.Uint64, uint64) {
@@ -39,7 +42,8 @@ func (f *filter) add(key []byte) {
 
 // absences knows which keys under a prefix do not exist.
 type absences struct {
-	prefix   []byte
+	prefix []byte
+	// words is the most that a filter may have.
 	words    int
 	filter   *filter
 	misses   int
@@ -49,10 +53,26 @@ type absences struct {
 
 func (a *absences) covers(key []byte) bool { return a.prefix != nil && bytes.HasPrefix(key, a.prefix) }
 
-func (a *absences) written(key []byte) {
-	if a.filter != nil {
-		a.filter.add(key)
+func (a *absences) written(change kv.Change) {
+	if a.filter != nil && change.Value != nil {
+		a.filter.add(change.Key)
+		a.filter.written++
 	}
+}
+
+// nextWords is the size of the next filter, or 0 if the last is still good. A new one waits for as many searches in vain as the last
+// one scanned keys, unless it would be much larger. So scanning stays a small share of the work even if the keys are too many for any filter.
+func (a *absences) nextWords() int {
+	least := max(a.words/leastFilter, 1)
+	if a.filter == nil {
+		return least
+	}
+	had := len(a.filter.words)
+	words := min(max(2*(a.filter.scanned+a.filter.written)*bitsPerKey/64, least), a.words)
+	if words < 2*had && a.misses < max(a.filter.scanned, had/4) {
+		return 0
+	}
+	return words
 }
 
 func (a *absences) lacks(key []byte) bool {
@@ -63,18 +83,17 @@ func (a *absences) lacks(key []byte) bool {
 	return word.Load()&bits != bits
 }
 
-// missed counts a search in vain. A new filter waits for as many as the last one scanned keys, so
-// scanning stays a small share of the work even if the keys are too many for any filter.
+// missed counts a search in vain.
 func (s *Store) missed() {
 	a := &s.absences
 	if a.filter != nil && !a.filter.whole.Load() {
 		return
 	}
-	if a.misses++; a.misses < leastMisses || a.filter != nil && a.misses < max(a.filter.scanned, a.words/4) {
+	if a.misses++; a.misses < leastMisses || a.nextWords() == 0 {
 		return
 	}
 	within := kv.Prefixed(a.prefix)
-	f := &filter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, a.words)}
+	f := &filter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, a.nextWords())}
 	s.mu.Lock()
 	s.unsettled.over(kv.NewMemory(), s.unsettled.open.Patch).Scan(within, func(key, _ []byte) bool { f.add(key); return true })
 	s.mu.Unlock()

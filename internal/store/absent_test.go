@@ -51,16 +51,20 @@ func BenchmarkBlocksOfPuts(b *testing.B) {
 			var height uint64
 			for b.Loop() {
 				height++
-				s.Write([]kv.Change{{Key: binary.BigEndian.AppendUint64([]byte("c"), height), Value: make([]byte, puts*450)}})
+				s.Write([]kv.Change{{Key: blockAt(height), Value: make([]byte, puts*450)}})
 				layer := kv.NewLayer(s)
 				for i := range uint64(puts) {
-					memo, head := numbered("dr", height*puts+i), numbered("dk", keys.Uint64())
+					memo, head := append(numbered("dr", height*puts+i), make([]byte, 32)...), numbered("dk", keys.Uint64())
+					copy(memo[26:], numbered("", height*puts+i+1))
+					copy(memo[34:], numbered("", height*puts+i+2))
 					layer.Get(memo)
 					layer.Get(head)
-					layer.Set(memo, make([]byte, 170))
+					layer.Set(memo, make([]byte, 41))
 					layer.Set(head, make([]byte, 380))
 				}
-				s.Write(layer.Changes())
+				if s.Write(layer.Changes()); height%64 == 0 {
+					s.Write(nil, kv.Range{Start: []byte("c"), End: blockAt(height - 64)})
+				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(height*puts), "ns/put")
 		})

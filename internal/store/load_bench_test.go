@@ -12,6 +12,10 @@ import (
 
 var loadedRecords = flag.Int("records", 400_000, "how many BenchmarkLoad writes")
 
+func blockAt[N int | uint64](height N) []byte {
+	return binary.BigEndian.AppendUint64(slices.Repeat([]byte("c"), kv.AgreementBytes), uint64(height))
+}
+
 // BenchmarkLoad writes what a voter does for new records of 1,290 bytes, and says what Pebble wrote for each of their bytes.
 func BenchmarkLoad(b *testing.B) {
 	const perBlock, valueBytes = 200, 1290
@@ -26,11 +30,8 @@ func BenchmarkLoad(b *testing.B) {
 		_, _ = random.Read(data)
 		return data
 	}
-	block := func(height int) []byte {
-		return binary.BigEndian.AppendUint64(slices.Repeat([]byte("c"), kv.AgreementBytes), uint64(height))
-	}
 	for height := range *loadedRecords / perBlock {
-		changes := []kv.Change{{Key: block(height), Value: draw(perBlock * (valueBytes + 200))}}
+		changes := []kv.Change{{Key: blockAt(height), Value: draw(perBlock * (valueBytes + 200))}}
 		for range perBlock {
 			name := draw(56)
 			s.Get(append([]byte("dk"), name...))
@@ -39,7 +40,7 @@ func BenchmarkLoad(b *testing.B) {
 			}
 		}
 		if s.Write(changes); height%64 == 0 {
-			s.Write(nil, kv.Range{Start: block(0), End: block(max(height-max(height/20, 100), 0))})
+			s.Write(nil, kv.Range{Start: blockAt(0), End: blockAt(max(height-max(height/20, 100), 0))})
 		}
 		awaitSync(s)
 	}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
 )
 
 func (s *Store) options() *pebble.Options {
@@ -41,6 +44,9 @@ func (s *Store) options() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ValueSeparationPolicy = s.files.blobs.policy
+	// A span of their own gives blocks their own blob files, which then die whole.
+	blocks := pebble.KeyRange{Start: firstKey, End: kv.Agreement.End}
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, blocks, pebble.SpanPolicy{DisableValueSeparationBySuffix: true})
 	// The usual scheduler wakes ten times a second to see whether more compactions are allowed.
 	// The number here is fixed at one, so the same scheduler without its ticker misses nothing.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()

@@ -44,10 +44,8 @@ type room struct {
 func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
 
 func (s *Store) room() room {
-	metrics := s.db.Metrics()
-	logs := uint64(s.log.bytes.Load())
-	r := room{used: metrics.DiskSpaceUsage() + logs, forLogs: busyLogBytes - min(busyLogBytes, logs), returning: metrics.Table.ObsoleteSize + metrics.BlobFiles.ObsoleteSize}
-	r.compacting = uint64(max(metrics.Compact.InProgressBytes, 0))
+	r, logs := s.pebblesRoom(), uint64(s.log.bytes.Load())
+	r.used, r.forLogs = r.used+logs, busyLogBytes-min(busyLogBytes, logs)
 	disk, err := s.files.GetDiskUsage(s.config.Dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		r.left = math.MaxInt64 // a file system in memory, or a share that tells no size
@@ -58,10 +56,26 @@ func (s *Store) room() room {
 	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
 	s.files.blobs.left.Store(r.left)
 	s.files.blobs.working.Store(r.working)
-	s.files.blobs.unordered.Store(min(metrics.BlobFiles.LiveSize, mostBlobFiles*s.flushBytes()))
 	s.nearEnd.Store(r.left < max(r.working, minWorkingBytes))
 	return r
 }
+
+// pebblesRoom asks Pebble, which is slow, unless that was at rest when last asked and has made or deleted no file since.
+func (s *Store) pebblesRoom() room {
+	changes := s.files.changes.Load()
+	if last := s.atRest.Load(); last != nil && last.changes == changes {
+		return room{used: last.used}
+	}
+	m := s.db.Metrics()
+	r := room{used: m.DiskSpaceUsage(), returning: m.Table.ObsoleteSize + m.BlobFiles.ObsoleteSize, compacting: uint64(max(m.Compact.InProgressBytes, 0))}
+	s.files.blobs.unordered.Store(min(m.BlobFiles.LiveSize, mostBlobFiles*s.flushBytes()))
+	if m.Compact.NumInProgress+m.Flush.NumInProgress == 0 && r.returning+m.Table.ZombieSize+m.BlobFiles.ZombieSize == 0 {
+		s.atRest.Store(&rest{changes, r.used})
+	}
+	return r
+}
+
+type rest struct{ changes, used uint64 }
 
 // workingBytes lets a store of some size flush its write buffers, and compact the results.
 func (s *Store) workingBytes(used uint64) uint64 {
