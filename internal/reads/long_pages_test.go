@@ -17,6 +17,12 @@ func TestAVoterRefusesARoundThatGoesOnPastTwiceItsReading(t *testing.T) {
 	for i := range 40 {
 		v.Disk.Write(v.Add(v.Log.Root(), wire.Round{Step: uint64(i + 1)}, v.Put(i, 1<<20)).Layer.Changes())
 	}
+	var heads []kv.Change // as earlier rules stored them
+	v.Disk.Scan(kv.Prefixed([]byte("dv")), func(key, value []byte) bool {
+		heads = append(heads, kv.Change{Key: slices.Concat([]byte("dk"), key[2:]), Value: wire.Bytes(&wire.Head{Kind: wire.KindValue, Value: value})})
+		return true
+	})
+	v.Disk.Write(heads)
 	v.Ring.Become(wire.ID{8}, 0)
 	v.Disk.Write(v.Add(v.Log.Root(), wire.Round{Step: 41}, v.Put(0, 1)).Layer.Changes())
 	v.Disk.Write([]kv.Change{{Key: slices.Concat([]byte("du"), make([]byte, 8), []byte("i"), make([]byte, 15))}})

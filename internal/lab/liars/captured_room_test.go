@@ -227,7 +227,7 @@ func TestACapturedArcsBlocksCannotHoldAPeersLoop(t *testing.T) {
 			for range shape.blocks {
 				var entries []wire.Entry
 				for range shape.entries {
-					entries = append(entries, r.madeUp(0, wire.Op{Kind: wire.OpAdd, Amount: 1}))
+					entries = append(entries, r.madeUp(0, wire.Op{Kind: wire.OpGet}, wire.Op{Kind: wire.OpAdd, Amount: 1})) // fails, and so has no results
 				}
 				b, cert := r.extend(entries...)
 				chain.Blocks, chain.Commit = append(chain.Blocks, b), cert

@@ -48,7 +48,8 @@ func TestNoVoterSignsABlockThatWorksTooMuch(t *testing.T) {
 		w.Run(time.Second)
 		txns := make([]wire.Txn, reads)
 		for i := range txns {
-			txns[i] = wire.Txn{App: large.App, Attempt: uint32(i), Deadline: large.Deadline, Checks: []wire.Check{{Kind: wire.CheckExists, Name: large.Ops[0].Name}}}
+			ops := []wire.Op{{Kind: wire.OpGet, Name: large.Ops[0].Name}, {Kind: wire.OpAdd, Name: large.Ops[0].Name}} // it fails, and so has no results
+			txns[i] = wire.Txn{App: large.App, ID: wire.ID{byte(i)}, Deadline: large.Deadline, Ops: ops}
 		}
 		signer := sim.Scheme.Signer(w.writer.File.Signing)
 		entry := wire.Entry{Step: wire.StepVote, Signed: txn.Sign(w.Peers[0].Trust, signer, &w.writer.File.Grant, txns...)}
