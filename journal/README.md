@@ -174,6 +174,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Version 0.1 under overload, operation by operation, and on a phone's settings](performance-of-the-first-version.md)
 - [Today's code on separate hosts](separate-hosts.md)
 - [The target on 2,560 peers, with wide arcs](target-with-wide-arcs.md)
+- [The target, with carriers, entries and bounded queues](target-with-carriers.md)
 - [The scenario that has it all](target.md)
 - [Timing first contacts on an old ring](timing-first-contacts.md)
 - [Timing each feature, and installing as a new user](timing-each-feature.md)
