@@ -20,4 +20,6 @@ The bound on that wait runs for 47 s from the first change, so the second comes 
 
 **What failed.** An arc that has lost four voters waited only 15 s from its last change. Seed 10 then made its second change at 54 s, with too few takers, and still had two dead voters at 100 s. Seeds 7 and 22 were as before.
 
+**Since seat first went,** every such seat waits for a copy, as in [E32](E32-a-seat-without-a-vote.md). With 13 standbys, the same loss among 34 phones of 44 was final in a minute on all of the test's 11 seeds.
+
 **Test.** `TestAnArcAmongMostlyPhonesReplacesItsLostVotersInAMinute`, marked.

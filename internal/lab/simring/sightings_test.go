@@ -102,9 +102,10 @@ func TestAStandbyKeepsUpWithWritesThatItsLineCarries(t *testing.T) {
 	require.Equal(t, 1, w.seated(0, standby))
 }
 
-func TestAnArcAmongPhonesThatLosesHalfItsHoldersIsFinalInAMinute(t *testing.T) {
-	w := newTrialAmongPhones(t, 24)
-	lost := w.storm(6)
+func TestAnArcAmongPhonesThatLosesThirteenHoldersIsFinalInAMinute(t *testing.T) {
+	t.Parallel()
+	w := newSeededWideTrial(t, 1, 34)
+	lost := w.loseThirteen()
 	w.Run(time.Minute)
 	voters := w.Voters(0)
 	require.Len(t, voters, 19)

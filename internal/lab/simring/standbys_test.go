@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -14,20 +15,35 @@ import (
 // newWideTrial has the default settings, and an arc that takes each newcomer over ten minutes to copy.
 func newWideTrial(t *testing.T) trial {
 	t.Parallel()
+	return newSeededWideTrial(t, 1, 0)
+}
+
+func newSeededWideTrial(t *testing.T, seed uint64, phones int) trial {
+	peers := slices.Repeat([]simring.PeerConfig{{Link: trialLink}}, 44)
+	for i := range phones {
+		peers[len(peers)-1-i].NAT = true
+	}
 	w := trial{newHonestRing(t, simring.Config{
-		Peers: slices.Repeat([]simring.PeerConfig{{Link: trialLink}}, 44), Settings: wire.DefaultSettings, Arcs: 1, DeclaredBytes: 1e9,
+		World: sim.Config{Seed: seed}, Peers: peers, Settings: wire.DefaultSettings, Arcs: 1, DeclaredBytes: 1e9,
 	})}
 	require.NoError(t, w.app.Put("k", "saved"))
-	w.Run(20 * time.Second)
+	w.Run(time.Minute)
 	require.Len(t, w.Standbys(0), 13, "set-up")
 	return w
 }
 
-func TestStandbysFillEverySeatInAMinuteAfterThirteenHoldersAreLost(t *testing.T) {
-	w := newWideTrial(t)
-	for _, p := range slices.Concat(w.Standbys(0)[:7], w.Voters(0)[:6]) {
+// loseThirteen takes six voters, and leaves as many standbys.
+func (w trial) loseThirteen() []*simring.Peer {
+	lost := slices.Concat(w.Standbys(0)[:7], w.Voters(0)[13:])
+	for _, p := range lost {
 		p.PowerOff()
 	}
+	return lost
+}
+
+func TestStandbysFillEverySeatInAMinuteAfterThirteenHoldersAreLost(t *testing.T) {
+	w := newWideTrial(t)
+	w.loseThirteen()
 	w.Run(time.Minute)
 	_, current := w.census(0)
 	require.Equal(t, 19, current)
