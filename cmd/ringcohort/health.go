@@ -125,6 +125,10 @@ func (c *healthCommand) Run(ctx context.Context) error {
 	report := newHealthReport(view, w.Charter())
 	if err != nil {
 		err = client.Errorf(client.CodeUnavailable, "%v", err)
+	} else if waiting := report.waiting(); waiting > 0 {
+		err = client.Errorf(client.CodeUnavailable, "%d of %d arcs are out though enough of their voters are up. After a power cut an arc waits for every holder, "+
+			"in case a missing one has the last writes. Start the %d peers that are down. If some are gone for good, "+
+			"`ringcohort checkpoint --accept-outage` ends the wait in the whole ring", waiting, len(report.Arcs), report.PeersDown)
 	} else if report.Out+report.Silent > 0 {
 		err = client.Errorf(client.CodeUnavailable, "%d of %d arcs are out or silent: start their peers, or see `ringcohort recover --all --dry-run`",
 			report.Out+report.Silent, len(report.Arcs))
@@ -136,11 +140,23 @@ func (c *healthCommand) Run(ctx context.Context) error {
 	return err
 }
 
+func waits(arc atlas.Sighting) bool { return arc.State == atlas.Out && arc.Up >= arc.Need }
+
+// waiting counts the arcs that missing holders may be keeping out, though they have their super-majorities.
+func (r *healthReport) waiting() (arcs int) {
+	for _, arc := range r.Arcs {
+		if waits(arc) && r.PeersDown > 0 {
+			arcs++
+		}
+	}
+	return arcs
+}
+
 // printVacancies tells of serving arcs whose voters are down. One survey cannot tell whether they will be replaced.
 func (r *healthReport) printVacancies() {
 	arcs := 0
 	for _, arc := range r.Arcs {
-		if arc.State != atlas.Silent && arc.Need <= arc.Up && arc.Up < arc.Voters {
+		if arc.State != atlas.Silent && arc.State != atlas.Out && arc.Need <= arc.Up && arc.Up < arc.Voters {
 			arcs++
 		}
 	}
@@ -153,9 +169,8 @@ func (r *healthReport) print() {
 	for _, arc := range r.Arcs {
 		switch {
 		case arc.State == atlas.Healthy:
-		case arc.State == atlas.Out && arc.Up >= arc.Need:
-			fmt.Printf("arc %s: out: it committed nothing in time, though %d of %d voters seem to be up. "+
-				"After a power cut they wait for each member that their `status` names: start those, or run `ringcohort checkpoint --accept-outage`\n", arc.Arc, arc.Up, arc.Voters)
+		case waits(arc):
+			fmt.Printf("arc %s: out: it committed nothing in time, though %d of %d voters seem to be up\n", arc.Arc, arc.Up, arc.Voters)
 		case arc.State == atlas.Silent:
 			fmt.Printf("arc %s: silent: no holder answered\n", arc.Arc)
 		default:
