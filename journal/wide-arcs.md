@@ -59,5 +59,10 @@ does not ask whether arcs have become smaller. Real founders offer everything, a
 
 The first run on 2,560 real peers capped every budget by a real disk with 8 GB free, though peers had been founded on three arcs of 4 GB. Every arc split for room within seconds of the others,
 most of them twice, and 16% of requests were answered. Voters were out of room, so their successors' copies were urgent: 38 GB, none of it trickling.
-The lab was at fault, but it shows two gaps, neither mended. Nothing spreads splits over time, though arcs of even size reach any limit together. And a voter that is out of room
+The lab was at fault, but it shows two gaps. Nothing spread splits over time, though arcs of even size reach any limit together. And a voter that is out of room
 still votes, yet its successor's copy is as urgent as a dead voter's.
+
+The first is mended. An arc that has outgrown its size or its peers waits one of 32 turns, a minute apart, by its number's last bits reversed. So a thirty-second of the ring splits at once, and arcs that share holders are 8 minutes apart or more.
+A half waits again. A split for width does not wait, since joins cause it and must settle in a minute. The cost is that an arc goes on growing for up to 31 minutes.
+A random margin on each arc's limit would spread steady growth too, but not budgets that fall together. `TestArcsThatOutgrowTheirPeersTogetherSplitInTurn` has that case.
+The second stays: a voter that is out of room waits for a copy only if no standby is ready, and a trickle would keep it over its capacity for half an hour.

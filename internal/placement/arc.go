@@ -41,6 +41,8 @@ type arcState struct {
 	scarce  bool
 	// spurned times there being too few for the floor, though there are other peers.
 	spurned spell
+	// outgrown times the arc's being too large for its settings or its peers.
+	outgrown spell
 	// oversized times the arc's being due a split, and splitting its seeming so.
 	oversized, splitting spell
 	wait                 wait
@@ -84,7 +86,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
 	a.starved, a.losses = old.starved, slices.Clone(old.losses)
 	if old.cohort.Arc == cohort.Arc {
-		a.spurned = old.spurned
+		a.spurned, a.outgrown = old.spurned, old.outgrown
 	}
 	a.mostVoters = max(a.mostVoters, old.mostVoters)
 	a.window = old.windowAfter(cohort, newVoters)

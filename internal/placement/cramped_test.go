@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -113,4 +114,34 @@ func TestFoundingArcsFitTheFounders(t *testing.T) {
 			require.EqualValues(t, 12, DepthFor(wire.NarrowSettings, 40_000*c.bytesForEach, slices.Repeat(c.mix, 400)), name)
 		}
 	}
+}
+
+func TestArcsThatOutgrowTheirPeersTogetherSplitInTurn(t *testing.T) {
+	const arcs = 4
+	r := newRingWith(t, wire.DefaultSettings, 1, 200, 2)
+	r.estimate = len(r.peers)
+	for _, p := range r.peers {
+		p.budget = 8e9
+		r.start(p)
+	}
+	r.Run(time.Minute)
+	for _, a := range r.arcs {
+		a.bytes, a.lowerBytes = 3.3e9, 1.65e9
+	}
+	for splits := range arcs {
+		r.Run(splitGap - 5*time.Second)
+		require.Len(t, r.arcs, arcs+splits+1, "after %d minutes", splits+1)
+		r.Run(5 * time.Second)
+	}
+}
+
+func TestNeighboursSplitFarApartAndAllWithinHalfAnHour(t *testing.T) {
+	turns := map[time.Duration]int{}
+	for i := range ring.Position(1024) {
+		turn, next := splitTurn(ring.ArcAt(i<<54, 10)), splitTurn(ring.ArcAt((i+1)<<54, 10))
+		require.GreaterOrEqual(t, (turn - next).Abs(), 8*time.Minute)
+		require.LessOrEqual(t, turn, 31*time.Minute)
+		turns[turn]++
+	}
+	require.Len(t, turns, 32)
 }

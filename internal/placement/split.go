@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/overlay"
@@ -16,12 +17,23 @@ const (
 	censusShare = 0.85
 	// A split for size must leave the smaller half a leastHalf-th of the bytes, or it would divide nothing.
 	leastHalf = 16
+	// Splits for size or room take one of 1<<splitTurnBits turns, splitGap apart.
+	splitTurnBits = 5
+	splitGap      = time.Minute
 )
 
 // SplitBytes is the size above which an arc splits. It follows the arcs' width, from 2 GiB for narrow ones to 8 GiB by default.
 func SplitBytes(settings wire.Settings) uint64 {
 	const perPeer, least, most = 128 << 20, 2 << 30, 8 << 30
 	return min(max(perPeer*uint64(settings.ArcPeers), least), most)
+}
+
+// splitTurn is how long an arc waits once it has outgrown its size or its peers. Arcs are of even size and reach any limit
+// together, and each split is followed by copies. Neighbours share holders, so their turns are far apart.
+func splitTurn(arc ring.Arc) time.Duration {
+	used := min(arc.Depth, splitTurnBits)
+	index := uint64(arc.Start) >> (64 - arc.Depth)
+	return time.Duration(bits.Reverse64(index)>>(64-used)) * splitGap
 }
 
 // spans reports whether an arc spans more than a share of the peers at which one of the given width splits. A cut can
@@ -38,6 +50,9 @@ func (a *arcState) shouldSplit() bool {
 		return false
 	}
 	large, cramped := bytes > SplitBytes(settings) && bytes > SplitBytes(settings)+a.seat.Passing(), a.cramped()
+	if !a.outgrown.note(large || cramped, a.host.Elapsed(), splitTurn(a.cohort.Arc.Arc)) {
+		large, cramped = false, false
+	}
 	counts := large || a.spans(settings.ArcPeers, censusShare)
 	if !counts && !cramped {
 		return false
