@@ -18,6 +18,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [How a peer learns that its clock keeps it from voting](comparing-clocks.md)
 - [Models, and what reading against them found](models.md)
 - [Busy hosts](busy-hosts.md)
+- [Slow is not dead](slow-is-not-dead.md)
 
 ## Transactions and reads
 

@@ -62,7 +62,7 @@ func (e *Endpoint) sendRelayed(to host.Addr, m *Message, now time.Duration) {
 	if s != nil && to.Dial == host.ViaRelays {
 		to.Dial = cmp.Or(s.hint, to.Dial)
 	}
-	if s == nil || to.Dial != host.ViaRelays && s.health.dead(now) && s.stage != Hello && to.Link == 0 {
+	if s == nil || to.Dial != host.ViaRelays && s.lost(now) && s.stage != Hello && to.Link == 0 {
 		relays := host.Relays(to.Dial)
 		if len(relays) == 0 || to.Link != 0 || e.grantBytes > maxGrantBytes {
 			return

@@ -121,7 +121,7 @@ func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
 		if e.fallback.blocked(now) {
 			s.health.assumeBlocked(now)
 		}
-	case s.health.dead(now):
+	case s.lost(now):
 		fresh := e.dial(nameOf(to), now)
 		fresh.path.try(to.Dial, addr)
 		fresh.reached = s.reached

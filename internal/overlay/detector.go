@@ -57,6 +57,7 @@ type detector struct {
 	// unanswered is not stuck in this peer's own queues or network.
 	proven  time.Duration
 	answers latestAnswers
+	slow    slowness
 	// lastSpeaker sent the latest message, and lastPinger the latest ping or reply.
 	lastSpeaker, lastPinger *entry
 	nextWitness             time.Duration
@@ -145,15 +146,16 @@ func (d *detector) judge(now time.Duration) (next time.Duration) {
 		return next
 	}
 	var overdue []*entry
+	slack := 2 * d.slow.at(now)
 	for _, e := range d.checking {
 		c := e.check
 		if c.redial == redialDue {
 			c.redial = redialSent
 			d.ping(e)
 		}
-		due := c.started + c.patience
+		due := c.started + c.patience + slack
 		if !d.witnessed(c) {
-			callAt := c.started + c.patience/3
+			callAt := c.started + c.patience/3 + slack
 			if d.proven >= c.asked {
 				callAt += c.patience / 3 // all was well just now, and a routine ping may yet serve
 			}
@@ -163,7 +165,7 @@ func (d *detector) judge(now time.Duration) (next time.Duration) {
 				next = min(next, callAt)
 			}
 			if now >= due {
-				due = c.started + unwitnessed*c.patience
+				due = c.started + unwitnessed*c.patience + slack
 			}
 		}
 		if now >= due {

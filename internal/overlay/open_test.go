@@ -11,9 +11,6 @@ import (
 
 func TestNoOverloadRaisesAFalseAlarm(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J50", "live peers that were taken for dead") {
-		return
-	}
 	overload(t, 4660)
 }
 

@@ -205,7 +205,8 @@ func (o *Overlay) wake() {
 		o.detector.excuseDelay(late)
 		o.ration.renew(late)
 		o.lateness += (min(late, maxLateness) - o.lateness) / latenessRounds
-		o.nextRound = now + roundEvery
+		o.detector.slow.noteRound(late)
+		o.nextRound = now + roundEvery + o.Slowness()
 		o.round(now)
 	}
 	o.alarm.Within(min(o.nextRound, o.detector.judge(now)) - now)

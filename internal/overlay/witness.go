@@ -72,7 +72,7 @@ func (d *detector) callWitnesses(now time.Duration) {
 	if d.proven < d.nextWitness-roundEvery {
 		first, quietFor = d.lastSpeaker, 0
 	}
-	d.nextWitness = now + roundEvery
+	d.nextWitness = now + roundEvery + d.slow.at(now)
 	if first != nil && first.check == nil {
 		d.ping(first)
 	}

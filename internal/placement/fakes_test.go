@@ -89,6 +89,8 @@ func (p *testPeer) Down(id wire.Key) bool {
 	return slices.Contains(p.blindTo, id) || p.ring.byID[id].seemsDown()
 }
 
+func (*testPeer) Slowness() time.Duration { return 0 }
+
 func (p *testPeer) seemsDown() bool {
 	return !p.machine.Up() && p.ring.Elapsed()-p.switched >= detection
 }

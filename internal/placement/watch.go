@@ -95,13 +95,14 @@ func (a *arcState) watch(member wire.Member) *watch {
 	return w
 }
 
-// silence is how long a peer has left questions unanswered, while this voter could hear its cohort.
+// silence is how long a peer has left questions unanswered, while this voter could hear its cohort, beyond what
+// a slow ring explains.
 func (a *arcState) silence(w *watch) time.Duration {
 	if w == nil || w.tries < 2 {
 		return 0
 	}
 	now := a.host.Elapsed()
-	return min(w.unanswered.length(now), now-a.heardCohortSince)
+	return max(min(w.unanswered.length(now), now-a.heardCohortSince)-2*a.overlay.Slowness(), 0)
 }
 
 func (a *arcState) silent(w *watch) bool { return a.silence(w) >= confirmAfter }
@@ -162,18 +163,18 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 
 // askWatched sends the questions that are due, forgets peers of no more use, and says how soon to go on.
 func (a *arcState) askWatched(lookBegan time.Duration) (next time.Duration) {
-	now, next := a.host.Elapsed(), idleTick
+	now, next, slowness := a.host.Elapsed(), idleTick, a.overlay.Slowness()
 	a.watches = slices.DeleteFunc(a.watches, func(w *watch) bool { return now-w.used > answerLasts })
 	for _, w := range a.watches {
 		gap, again := a.askGapFor(w)
 		if !again || w.used < lookBegan && !w.doubted {
 			continue
 		}
-		if w.asked == 0 || now-w.asked >= gap {
+		if w.asked == 0 || now-w.asked >= gap+slowness {
 			a.ask(w)
 			gap, _ = a.askGapFor(w)
 		}
-		next = min(next, w.asked+gap-now)
+		next = min(next, w.asked+gap+slowness-now)
 	}
 	return next
 }

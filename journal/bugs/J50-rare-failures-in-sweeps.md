@@ -1,6 +1,6 @@
 # J50: rare failures in sweeps
 
-**Open.** Rarely, a peer that joins amid much churn has its copy in time, and yet only stands by while a farther peer votes. Also rarely, a peer takes over 30 s to learn of a newcomer, or an overloaded peer is taken to be down. Nothing is lost.
+**Open.** Rarely, a peer that joins amid much churn has its copy in time, and yet only stands by while a farther peer votes. Also rarely, a peer takes over 30 s to learn of a newcomer. Nothing is lost.
 
 **Concerns** volunteers.
 
@@ -15,5 +15,5 @@
 
 **Cause.** None is traced. Peer 17 got no copy for 46 s, so its arrival may have been too old for the voters to give way to it, as in [R170](R170-slow-newcomer-has-no-vote.md).
 
-**Tests.** `TestANewcomerAmidMuchChurnGetsItsVote`, `TestEveryJoinAmongLiarsIsKnownInHalfAMinute` and `TestNoOverloadRaisesAFalseAlarm` are marked.
+**Tests.** `TestANewcomerAmidMuchChurnGetsItsVote` and `TestEveryJoinAmongLiarsIsKnownInHalfAMinute` are marked. The false alarm showed on 1 seed of 900, and on none [since waits follow the ring's slowness](../slow-is-not-dead.md).
 The first is allowed to pass, since its one seed depends on all that peers send. If it does, sweep again before calling the bug fixed.
