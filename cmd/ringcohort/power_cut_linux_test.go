@@ -76,5 +76,5 @@ func TestOneCommandRecoversEveryArcThatALossHasStopped(test *testing.T) {
 		said, _ := t.command("health --steward steward --timeout 3s").CombinedOutput()
 		return bytes.Contains(said, []byte("arc 00*: out: 12 of 19 voters are up")) && bytes.Contains(said, []byte("`ringcohort recover --all"))
 	}, time.Minute, 200*time.Millisecond)
-	t.timeUntilAllServe("recover --all")
+	t.timeUntilAllServe("recover --all --timeout 3s")
 }
