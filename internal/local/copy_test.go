@@ -391,3 +391,23 @@ func TestWhereTheMarkerCannotMoveOnlyASoleSendingIsKnownToHaveFailed(t *testing.
 		require.Equal(t, codes{first: want, second: want}, synced(t, c))
 	}
 }
+
+func TestADeleteAfterTheCopysOwnAddsClashesOnlyIfAnotherHasAddedToo(t *testing.T) {
+	for _, others := range [][]client.Op{{put("elsewhere", "")}, {addOne}} {
+		m, _, c := offlineCopy(t, addOne)
+		queue(t, c, addOne)
+		queue(t, c, put("k", "1"), addOne)
+		queue(t, c, put("k", "2"))
+		id := queue(t, c, client.Op{Kind: client.OpDelete, Key: addOne.Key})
+		m.other(t, others...)
+		m.refuse(nil)
+		if others[0].Kind == client.OpAdd {
+			require.Equal(t, codes{id: client.CodeCheckFailed}, synced(t, c))
+			require.Equal(t, "4", m.contents()[addOne.Key])
+		} else {
+			require.Empty(t, synced(t, c))
+			require.NotContains(t, m.contents(), addOne.Key)
+		}
+		require.Equal(t, "2", m.contents()["{g}k"])
+	}
+}

@@ -177,7 +177,7 @@ func (w *hostileWorld) edit(t *testing.T) map[string]uint64 {
 		case 0:
 			ops = append(ops, client.Op{Kind: client.OpAdd, Key: "{g}stock", Amount: -1, Min: new(int64)})
 		case 1:
-			ops = append(ops, client.Op{Kind: client.OpDelete, Key: "{g}" + key})
+			ops = append(ops, client.Op{Kind: client.OpDelete, Key: "{g}" + []string{key, key, "stock"}[w.draw(3)]})
 		case 2, 3:
 			ops = []client.Op{put(key, edit)}
 		case 4:

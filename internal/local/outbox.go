@@ -12,6 +12,8 @@ const (
 	// A key that a queued write changes shows a provisional version, which has this bit, the write's id and the op's place in it.
 	provisional = 1 << 63
 	placeBits   = 12
+	// assumed is set too if the write has no check of that key. The version then stands for what the copy showed only if the write's flight was strict.
+	assumed = 1 << 62
 	// maxRecent is how many saved writes' provisional versions still count. An older one fails its check.
 	maxRecent = 1024
 )
@@ -33,12 +35,17 @@ type outbox struct {
 }
 
 // savedAt has the version that a write's first op gave.
-type savedAt struct{ id, version uint64 }
+type savedAt struct {
+	id, version uint64
+	strict      bool
+}
 
 type write struct {
-	id     uint64
-	txn    client.Txn
-	queued time.Time
+	id  uint64
+	txn client.Txn
+	// assumes has the versions that the copy showed of the keys that txn changes whatever they hold, as an add does.
+	assumes []client.Check
+	queued  time.Time
 	// refusal is set in a clash.
 	refusal refusal
 }
@@ -56,6 +63,7 @@ func (r *refusal) code(c *codec) {
 func (w *write) code(c *codec) {
 	c.uint(&w.id)
 	codeTxn(&w.txn, c)
+	list(c, &w.assumes, codeCheck)
 	c.time(&w.queued)
 	w.refusal.code(c)
 }
@@ -66,6 +74,8 @@ type flight struct {
 	// through is the id of its last write, and version the marker's that it checks.
 	through, version uint64
 	sendings         int
+	// strict says that its one write's assumptions are checked too, since a later write rests on them.
+	strict bool
 }
 
 func (f *flight) code(c *codec) {
@@ -73,6 +83,7 @@ func (f *flight) code(c *codec) {
 	c.uint(&f.through)
 	c.uint(&f.version)
 	integer(c, &f.sendings)
+	c.bool(&f.strict)
 }
 
 // landing ends any flight, and settles the waiting writes up to an id. Unless it is a refusal, they were applied.
@@ -97,7 +108,7 @@ func upTo(writes []write, id uint64) []write {
 }
 
 func (o *outbox) land(l *landing) {
-	landed := upTo(o.waiting(), l.through)
+	landed, strict := upTo(o.waiting(), l.through), o.flight != nil && o.flight.strict
 	if o.flight, o.last = nil, max(o.last, l.through); l.refusal.Code != "" {
 		for _, w := range landed {
 			w.refusal = l.refusal
@@ -111,27 +122,33 @@ func (o *outbox) land(l *landing) {
 		for i := range w.txn.Ops {
 			version -= client.VersionsTaken(&w.txn.Ops[i])
 		}
-		o.recent = append(o.recent, savedAt{w.id, version})
+		o.recent = append(o.recent, savedAt{w.id, version, strict})
 	}
 	news := o.recent[len(o.recent)-len(landed):]
 	o.saved += len(landed)
 	for i := range o.waiting() {
-		resolve(o.waiting()[i].txn.Checks, news)
+		o.waiting()[i].resolve(news)
 	}
 	o.recent = o.recent[max(0, len(o.recent)-maxRecent):]
 }
 
-// resolve gives checks the real versions in place of the provisional ones of some saved writes. Any other stays, and fails.
-func resolve(checks []client.Check, saved []savedAt) {
-	for i, check := range checks {
-		if check.Version == nil || *check.Version&provisional == 0 {
-			continue
-		}
-		id, place := *check.Version&^provisional>>placeBits, *check.Version&(1<<placeBits-1)
-		if j := slices.IndexFunc(saved, func(s savedAt) bool { return s.id == id }); j >= 0 {
-			checks[i].Version = new(saved[j].version + place)
+// resolve gives a write the real versions in place of the provisional ones of some saved writes. Any other stays, and fails.
+func (w *write) resolve(saved []savedAt) {
+	for _, checks := range [][]client.Check{w.txn.Checks, w.assumes} {
+		for i, check := range checks {
+			if check.Version == nil || *check.Version&provisional == 0 {
+				continue
+			}
+			id, place := *check.Version&^(provisional|assumed)>>placeBits, *check.Version&(1<<placeBits-1)
+			if j := slices.IndexFunc(saved, func(s savedAt) bool { return s.id == id }); j >= 0 && (saved[j].strict || *check.Version&assumed == 0) {
+				checks[i].Version = new(saved[j].version + place)
+			}
 		}
 	}
+}
+
+func checksKey(checks []client.Check, key string) bool {
+	return slices.ContainsFunc(checks, func(check client.Check) bool { return check.Key == key })
 }
 
 // retire forgets the saved writes up to an id.

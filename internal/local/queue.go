@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,8 +35,8 @@ func (c *Copy) Queue(txn client.Txn) (id uint64, err error) {
 		}
 		id = max(c.log.last, c.log.through) + 1
 		w := &write{id: id, txn: client.Detach(txn), queued: timeOf(millis(time.Now()))}
-		err := c.addChecks(&w.txn)
-		resolve(w.txn.Checks, c.log.recent)
+		err := c.addChecks(w)
+		w.resolve(c.log.recent)
 		return &event{queued: w}, err
 	})
 	if err != nil {
@@ -87,14 +88,24 @@ func (o *outbox) held() (count, bytes int) {
 
 var overwrites = []client.OpKind{client.OpPut, client.OpDelete, client.OpReplace, client.OpExpire, client.OpPersist}
 
-func (c *Copy) addChecks(txn *client.Txn) error {
+// addChecks gives a write its checks and its assumptions, of the versions that the copy shows.
+func (c *Copy) addChecks(w *write) error {
 	o, err := c.overlaid()
-	for i := 0; err == nil && i < len(txn.Ops); i++ {
-		op := &txn.Ops[i]
-		if slices.Contains(overwrites, op.Kind) && !slices.ContainsFunc(txn.Checks, func(check client.Check) bool { return check.Key == op.Key }) {
-			var r overlaid
-			r, err = c.rowIn(o, op.Key)
-			txn.Checks = append(txn.Checks, client.Check{Key: op.Key, Version: &r.version})
+	shown := func(key string) client.Check {
+		r, failure := c.rowIn(o, key)
+		err = cmp.Or(err, failure)
+		return client.Check{Key: key, Version: &r.version}
+	}
+	for _, op := range w.txn.Ops {
+		if err == nil && slices.Contains(overwrites, op.Kind) && !checksKey(w.txn.Checks, op.Key) {
+			w.txn.Checks = append(w.txn.Checks, shown(op.Key))
+		}
+	}
+	for _, op := range w.txn.Ops {
+		known := op.Kind == client.OpPut || op.Kind == client.OpDelete || op.Kind == client.OpPay ||
+			slices.ContainsFunc(w.txn.Checks, func(check client.Check) bool { return check.Key == op.Key && check.Version != nil })
+		if err == nil && !known && !checksKey(w.assumes, op.Key) {
+			w.assumes = append(w.assumes, shown(op.Key))
 		}
 	}
 	return err

@@ -22,6 +22,8 @@ type sender struct {
 	*Copy
 	// most is how many writes may go together. A refusal halves it, until the write that is at fault goes alone.
 	most int
+	// lax is the id of a write whose strict flight has been refused. It goes again without its assumptions.
+	lax uint64
 	// knownVersion is the marker's as this sender left it, when it began that turn.
 	knownVersion, knownTurn uint64
 }
@@ -108,11 +110,15 @@ func (s *sender) fly(ctx context.Context, now standing, version uint64) error {
 	var txn client.Txn
 	var alone bool
 	added, err := s.within(now, func() *event {
-		if f = (flight{id: rand.Text(), through: together(s.log.waiting(), s.most), version: version}); s.log.flight != nil {
+		if s.log.flight == nil {
+			f = s.newFlight(version)
+		} else {
 			f = *s.log.flight
 		}
 		writes := upTo(s.log.waiting(), f.through)
-		txn, alone = joined(writes), len(writes) == 1
+		if txn, alone = joined(writes), len(writes) == 1 && !f.strict; f.strict {
+			txn.Checks = append(txn.Checks, writes[0].assumes...)
+		}
 		f.sendings++
 		return &event{flight: new(f)}
 	})
@@ -131,6 +137,9 @@ func (s *sender) fly(ctx context.Context, now standing, version uint64) error {
 	}
 	// Another sending may yet apply, until the marker has moved on.
 	why := refusalOf(err)
+	if f.strict {
+		s.lax = f.through
+	}
 	if next.Refusal = why.Code; !alone {
 		next.Through = now.first - 1
 	}
@@ -152,6 +161,26 @@ func (s *sender) fly(ctx context.Context, now standing, version uint64) error {
 		return &event{landing: &landing{through: next.Through, refusal: why}}
 	})
 	return err
+}
+
+func (s *sender) newFlight(version uint64) flight {
+	writes := s.log.waiting()
+	restedOn := map[string]bool{}
+	for i := range writes {
+		for _, check := range writes[i].txn.Checks {
+			if check.Version != nil && *check.Version&assumed != 0 {
+				restedOn[check.Key] = true
+			}
+		}
+	}
+	writes = writes[:min(len(writes), s.most)]
+	strict := slices.IndexFunc(writes, func(w write) bool {
+		return w.id != s.lax && slices.ContainsFunc(w.assumes, func(check client.Check) bool { return restedOn[check.Key] })
+	})
+	if strict >= 0 {
+		writes = writes[:max(1, strict)]
+	}
+	return flight{id: rand.Text(), through: together(writes), version: version, strict: strict == 0}
 }
 
 // raise runs a transaction under the flight's check of the marker, and gives the marker's new version.
@@ -192,11 +221,11 @@ func (s *sender) within(now standing, decide func() *event) (uint64, error) {
 }
 
 // together gives the id of the last of the first writes that can go as one transaction, in which all checks come before any op.
-func together(writes []write, most int) uint64 {
+func together(writes []write) uint64 {
 	written := map[string]bool{}
 	steps, bytes := 1, 0 // the marker's
 	for n, w := range writes {
-		apart := n == most || slices.ContainsFunc(w.txn.Checks, func(check client.Check) bool { return written[check.Key] })
+		apart := slices.ContainsFunc(w.txn.Checks, func(check client.Check) bool { return written[check.Key] })
 		for _, op := range w.txn.Ops {
 			written[op.Key], bytes = true, bytes+len(op.Value)
 		}

@@ -137,16 +137,18 @@ func (s *state) code(c *codec, sizes *[]uint64) {
 	integer(c, &s.saved)
 	list(c, &s.clashes, (*write).code)
 	optional(c, &s.flight, func(f *flight) { f.code(c) })
-	list(c, &s.recent, func(r *savedAt, c *codec) { c.uint(&r.id); c.uint(&r.version) })
+	list(c, &s.recent, func(r *savedAt, c *codec) { c.uint(&r.id); c.uint(&r.version); c.bool(&r.strict) })
+}
+
+func codeCheck(check *client.Check, c *codec) {
+	c.text(&check.Key)
+	optional(c, &check.Version, c.uint)
+	optional(c, &check.Exists, c.bool)
+	optional(c, &check.AbsentSince, c.uint)
 }
 
 func codeTxn(t *client.Txn, c *codec) {
-	list(c, &t.Checks, func(check *client.Check, c *codec) {
-		c.text(&check.Key)
-		optional(c, &check.Version, c.uint)
-		optional(c, &check.Exists, c.bool)
-		optional(c, &check.AbsentSince, c.uint)
-	})
+	list(c, &t.Checks, codeCheck)
 	list(c, &t.Ops, func(op *client.Op, c *codec) {
 		for _, text := range [...]*string{(*string)(&op.Kind), &op.Key, &op.Currency, &op.To, &op.From} {
 			c.text(text)

@@ -40,7 +40,11 @@ func (c *Copy) overlaid() (*overlay, error) {
 				if _, known := o.rows[op.Key]; !known {
 					o.sorted = nil
 				}
-				o.rows[op.Key] = overlaid{after(r.row, op, version, c.ring.Self), o.next >= c.log.saved}
+				shown := version
+				if checksKey(w.assumes, op.Key) {
+					shown |= assumed
+				}
+				o.rows[op.Key] = overlaid{after(r.row, op, shown, c.ring.Self), o.next >= c.log.saved}
 			}
 			version += client.VersionsTaken(&w.txn.Ops[i])
 		}
