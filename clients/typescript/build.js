@@ -1,4 +1,4 @@
-// Builds all of dist/ that tsc does not: the Go client as WebAssembly, Go's own loader for it, and the example's other files.
+// Builds all of dist/ that tsc does not: the Go client as WebAssembly, and Go's own loader for it.
 import { execFileSync } from "node:child_process";
 import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 
@@ -16,5 +16,4 @@ const root = go("env", "GOROOT");
 const loader = readFileSync(`${root}/lib/wasm/wasm_exec.js`, "utf8");
 writeFileSync("dist/go.js", `export function newGo(globalThis) {\n${loader}\nconst fs = globalThis.fs;\nreturn new globalThis.Go();\n}\n`);
 
-for (const name of ["example.html", "example.css"]) copyFileSync(`src/${name}`, `dist/${name}`);
 copyFileSync("../../LICENSE", "dist/LICENSE");

@@ -194,7 +194,7 @@ func (c *Config) greet(r *Ring, took time.Duration) {
 	}
 	unbuilt := ""
 	if findPackage() == "" {
-		unbuilt = "\n" + howToBuild + "\n"
+		unbuilt = "\n" + howToBuild() + "\n"
 	}
 	fmt.Fprintf(c.Out, `ready in %.1f s: %d peers, and a gateway on %s
 
@@ -208,12 +208,12 @@ Try these in another terminal:
 
 The status page is at %[3]s/status#token=%[7]s
 
-An example web page is at %[3]s%[9]s
-It asks for a device's file, which this makes:
+An example app is at %[3]s%[9]s
+Its owner's file comes from:
 
-  %[4]s device --out %[10]s%[5]s
+  %[4]s invite app club --members --steward %[10]s --out club.json
 %[11]s
 Ctrl-C stops the ring. Its data stays in %[8]s.
 `, took.Seconds(), len(r.Peers), r.Gateway, c.Command, app, steward.HomeIn(c.Dir, 0), r.Token, c.Dir,
-		examplePath, filepath.Join(c.Dir, "device.json"), unbuilt)
+		examplePath, filepath.Join(c.Dir, steward.StewardDir), unbuilt)
 }

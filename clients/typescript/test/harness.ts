@@ -33,7 +33,7 @@ export interface Ring {
   kill(id: string, signal?: NodeJS.Signals): void;
 }
 
-const program = resolve("build/ringcohort");
+const built = resolve("build/ringcohort");
 
 export function scratch(): string {
   const dir = mkdtempSync(join(tmpdir(), "ringcohort-"));
@@ -42,10 +42,10 @@ export function scratch(): string {
 }
 
 /** By default it has seven voters, and so bears the loss of two. */
-export async function startRing(scope: Scope, shape = ["--peers", "7", "--cohort", "7"]): Promise<Ring> {
+export async function startRing(scope: Scope, shape = ["--peers", "7", "--cohort", "7"], program = built): Promise<Ring> {
   const dir = scratch();
   const port = 10_000 + 100 * Math.floor(Math.random() * 200);
-  const dev = spawn(program, ["dev", "--dir", dir, "--base-port", String(port), ...shape]);
+  const dev = spawn(program, ["dev", "--dir", dir, "--base-port", String(port), ...shape], { cwd: dir });
   const ended = once(dev, "close");
   scope.after(() => (dev.kill("SIGINT"), ended));
   let greeting = "";
@@ -57,7 +57,7 @@ export async function startRing(scope: Scope, shape = ["--peers", "7", "--cohort
     }
   });
   if ((await Promise.race([ready, ended])) !== true) {
-    if (greeting.includes("address already in use")) return startRing(scope, shape);
+    if (greeting.includes("address already in use")) return startRing(scope, shape, program);
     throw new Error(greeting);
   }
   const run = (...words: string[]) => execFileSync(program, [...words, "--app", join(dir, "app.json")], { encoding: "utf8", stdio: "pipe" });

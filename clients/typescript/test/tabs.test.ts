@@ -8,27 +8,8 @@ test("tabs", async (t) => {
   const [ring, browser] = await Promise.all([startRing(t), startBrowser(t)]);
   const example = /http:\S+\/example\//.exec(ring.greeting)?.[0] ?? assert.fail(ring.greeting);
 
-  await t.test("two see the example's list change, and its text stays text", async () => {
-    const [first, second] = [await browser.context.newPage(), await browser.context.newPage()];
-    for (const page of [first, second]) {
-      await page.goto(example);
-      await page.setInputFiles("#device", "package.json");
-      await page.getByText("DeviceFileError: invalid: not an app file").waitFor();
-      await page.setInputFiles("#device", ring.devicePath);
-    }
-    const text = `<img src=x onerror="document.title='ran'"> & milk`;
-    await first.fill("#text", text);
-    await first.press("#text", "Enter");
-    assert.equal(await second.textContent("li span"), text);
-    assert.equal(await second.locator("img").count(), 0);
-    await first.waitForSelector("li");
-    await second.click("li button");
-    await first.waitForSelector("li", { state: "detached" });
-    await Promise.all([first.close(), second.close()]);
-  });
-
   await t.test("neither the example nor a door serves a device's file", async () => {
-    for (const url of [`${example}device.json`, `${example}..%2fbuild.js`, new URL("/device.json", example), `http://${ring.peers[0]?.addr ?? ""}/device.json`]) {
+    for (const url of [`${example}device.json`, `${example}..%2fbuild.js`, `${example}ringcohort/..%2fbuild.js`, `${example}ringcohort/..%2fpackage.json`, new URL("/device.json", example), `http://${ring.peers[0]?.addr ?? ""}/device.json`]) {
       assert.equal((await fetch(url)).ok, false, String(url));
     }
   });
