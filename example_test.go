@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 
 	"github.com/lanternfield/ringcohort"
 )
@@ -31,6 +32,30 @@ func Example() {
 	// Output:
 	// Ada
 	// true
+}
+
+func ExampleClient_Local() {
+	db, _ := ringcohort.Open(appFile)
+	defer db.Close()
+	dir, _ := os.MkdirTemp("", "copies")
+	defer os.RemoveAll(dir)
+	shop, err := db.Local("shop", dir)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer shop.Close()
+
+	// Neither call needs a signal.
+	_, _ = shop.Put("{shop}milk", []byte(`{"name": "Milk"}`))
+	page, _ := shop.Find(ringcohort.Query{Where: []ringcohort.Match{ringcohort.Contains("mil", "name")}})
+	fmt.Println(page.Entries[0].Key)
+
+	err = shop.Sync(context.Background())
+	status, _ := shop.Status()
+	fmt.Println(err, status.Waiting, len(status.Clashes))
+	// Output:
+	// {shop}milk
+	// <nil> 0 0
 }
 
 func ExampleClient_Add() {

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-// Local is a group that is kept on the phone. Only Sync waits for the ring. docs/apps/local.md has its promises and its JSON.
+// Local is a group that is kept on the phone. Only Sync waits for the ring. docs/apps/local.md has its promises.
 type Local struct{ copy *ringcohort.Local }
 
 // Local opens a group's copy in a folder that the system does not empty, or begins one. It needs no signal.

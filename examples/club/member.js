@@ -28,17 +28,19 @@ function describe(statuses) {
   const waiting = statuses.reduce((sum, status) => sum + status.waiting, 0);
   const problem = statuses.find((status) => status.problem)?.problem;
   const oldest = Math.min(...statuses.map((status) => status.asOf ?? 0));
-  const age = oldest ? `As of ${new Date(oldest).toLocaleString([], { dateStyle: "medium", timeStyle: "short" })}` : "Not fetched yet";
+  const style = new Date(oldest).toDateString() === new Date().toDateString() ? { timeStyle: "short" } : { dateStyle: "medium" };
+  const age = oldest ? `As of ${new Date(oldest).toLocaleString([], style)}` : "Not fetched yet";
   const queue = waiting === 1 ? "1 change waits" : waiting && `${waiting} changes wait`;
   return [problem && (problem.code === "denied" ? "Your pass has ended" : "No signal"), queue, age].filter(Boolean).join(" · ");
 }
 
 /** The page never guesses: the member says what becomes of each write that was not applied. */
 function clashRow(copy, view, { id, txn, problem }) {
+  const why = problem.detail.replace(`${problem.code}: `, "");
   const dismiss = () => copy.dismiss(id);
   const insist = async () => (await copy.queue({ ops: txn.ops }), dismiss());
-  if (problem.code === "outcome_unknown") return row(`${view.name(txn)} may not have been saved.`, problem.detail, button("OK", dismiss));
-  if (problem.code !== "check_failed" || txn.ops[0].op === "pay") return row(`${view.name(txn)} was refused.`, problem.detail, button("OK", dismiss));
+  if (problem.code === "outcome_unknown") return row(`${view.name(txn)} may not have been saved.`, why, button("OK", dismiss));
+  if (problem.code !== "check_failed" || txn.ops[0].op === "pay") return row(`${view.name(txn)} was refused.`, why, button("OK", dismiss));
   return row(`${view.name(txn)} was changed by someone else first.`, "", button("Keep theirs", dismiss), button("Use mine", insist));
 }
 

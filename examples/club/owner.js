@@ -22,7 +22,7 @@ async function showMembers(db) {
   const changing = (change) => () => (($("invited").hidden = true), change().finally(() => showMembers(db)));
   const rows = (await db.members()).filter((member) => !member.removed).map(({ name, address }) =>
     row(name, address,
-      button("New link", changing(async () => admit(db, name, await db.resetMember(name), ""))),
+      button("New link", changing(async () => confirm(`Shut ${name}'s present phone out?`) && admit(db, name, await db.resetMember(name), ""))),
       button("Remove", changing(async () => confirm(`Remove ${name}?`) && (await db.delete(entryOf(name, address)), db.removeMember(name))))));
   $("people").replaceChildren(...rows);
   $("invite").onsubmit = telling(async (event) => {
