@@ -32,6 +32,7 @@ type (
 	//
 	//	RequestID    string   for an hour, a write that repeats it gets the first outcome; drawn if empty
 	//	FirstSending bool     nothing has been sent under RequestID yet; never set it in a retry
+	//	NeedsReceipt bool     the reply's Receipt is to be whole at once
 	//	Checks       []Check  judged before any op runs
 	//	Ops          []Op     run in order
 	Txn = client.Txn
@@ -195,6 +196,8 @@ var (
 	ErrOutcomeUnknown error = &Error{Code: client.CodeOutcomeUnknown}
 	// ErrIDExpired marks an ErrOutcomeUnknown that no retry can settle, since its request id is over an hour old.
 	ErrIDExpired = client.ErrIDExpired
+	// ErrUnconfirmed is why a Receipt cannot be encoded: an arc of its write went out, or its client was closed, just after the answer.
+	ErrUnconfirmed = client.ErrUnconfirmed
 	// ErrInvalid marks a malformed request, or an op on the wrong kind of key.
 	ErrInvalid error = &Error{Code: client.CodeInvalid}
 	// ErrTooLarge marks a request past a limit.

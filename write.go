@@ -25,6 +25,10 @@ func RequestID(id string) WriteOption { return func(t *Txn) { t.RequestID = id }
 // served as one with no id is. Leave it out of every retry, which could otherwise apply twice.
 func FirstSending() WriteOption { return func(t *Txn) { t.FirstSending = true } }
 
+// NeedsReceipt has a write's Receipt whole at once, so that encoding it neither waits nor fails. If one of the
+// write's arcs goes out meanwhile, its keys in the others may stay locked until that is back.
+func NeedsReceipt() WriteOption { return func(t *Txn) { t.NeedsReceipt = true } }
+
 // Min makes an Add or a Transfer fail its check if the balance would end below least.
 func Min(least int64) WriteOption { return func(t *Txn) { t.Ops[0].Min = &least } }
 

@@ -26,6 +26,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Which arc to ask last](transaction-schedules.md)
 - [Busy keys, and shortcuts between coordinators](busy-keys.md)
 - [The signer's word](signers-word.md)
+- [Taking an attempt back](taking-back.md)
 - [A busy account that is slow for a while](slow-busy-accounts.md)
 - [Reads past intents](reads-past-intents.md)
 - [Dating a write](dating-a-write.md)

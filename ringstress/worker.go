@@ -186,9 +186,11 @@ func (r *recorder) do(through any, c call, limit time.Duration) call {
 		}
 	}
 	if err == nil && reply.Receipt != nil && c.writes() && rand.N(20) == 0 {
-		c.Receipt = "valid"
-		if _, err := ringcohort.VerifyReceipt(r.app, get(json.Marshal(reply.Receipt))); err != nil {
-			c.Receipt = err.Error()
+		if file, err := json.Marshal(reply.Receipt); !errors.Is(err, ringcohort.ErrUnconfirmed) {
+			c.Receipt = "valid"
+			if _, err := ringcohort.VerifyReceipt(r.app, get(file, err)); err != nil {
+				c.Receipt = err.Error()
+			}
 		}
 	}
 	get(r.log.Write(append(get(json.Marshal(c)), '\n')))

@@ -40,7 +40,7 @@ func (c *persistCommand) Run(ctx context.Context) error {
 
 // retime is commit for an op whose key must exist.
 func (f writeFlags) retime(ctx context.Context, txn ringcohort.Txn) error {
-	txn.RequestID = f.RequestID
+	f.apply(&txn)
 	return f.write(func(client *ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error) {
 		reply, err := client.Do(ctx, txn)
 		if err == nil && !reply.Results[0].Found {

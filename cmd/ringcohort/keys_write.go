@@ -21,6 +21,10 @@ type writeFlags struct {
 	Receipt string `placeholder:"FILE" help:"Save the cohorts' signed proof of the write."`
 }
 
+func (f writeFlags) apply(txn *ringcohort.Txn) {
+	txn.RequestID, txn.NeedsReceipt = f.RequestID, f.Receipt != ""
+}
+
 // commit runs the transaction that build makes.
 func (f writeFlags) commit(ctx context.Context, build func() (ringcohort.Txn, error)) error {
 	return f.write(func(client *ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error) {
@@ -28,7 +32,7 @@ func (f writeFlags) commit(ctx context.Context, build func() (ringcohort.Txn, er
 		if err != nil {
 			return txnjson.Reply{}, nil, err
 		}
-		txn.RequestID = f.RequestID
+		f.apply(&txn)
 		reply, err := client.Do(ctx, txn)
 		if err == nil && f.Receipt != "" && reply.Receipt == nil {
 			err = txnjson.Invalid("a read has no receipt")
@@ -160,7 +164,7 @@ type transferCommand struct {
 func (c *transferCommand) Run(ctx context.Context) error {
 	return c.write(func(client *ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error) {
 		written, err := client.Transfer(ctx, string(c.From), string(c.To), int64(c.Amount),
-			ringcohort.Min(int64(c.Min)), ringcohort.RequestID(c.RequestID))
+			ringcohort.Min(int64(c.Min)), c.apply)
 		return txnjson.Reply{RequestID: written.RequestID}, written.Receipt, err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -25,6 +26,37 @@ type Receipt struct {
 	trust  *identity.Trust
 	txn    wire.Txn
 	proofs []courier.Delivery
+	// confirmation, if it is set, replaces the proofs. It is awaited only until stopped is closed, and not at all if that is nil.
+	confirmation *commit.Confirmation
+	stopped      <-chan struct{}
+}
+
+// ErrUnconfirmed is why a Receipt cannot be encoded.
+var ErrUnconfirmed = errors.New("the write is saved, but an arc has not confirmed it to this client: resend it under its request id for a receipt")
+
+// LetWait has a receipt's encoding wait for the arcs, until its client has stopped. It must not run on the client's own loop.
+func LetWait(r *Receipt, stopped <-chan struct{}) {
+	if r != nil {
+		r.stopped = stopped
+	}
+}
+
+func (r *Receipt) finalProofs() []courier.Delivery {
+	if r.confirmation == nil {
+		return r.proofs
+	}
+	if r.stopped != nil {
+		select {
+		case <-r.confirmation.Done:
+		case <-r.stopped:
+		}
+	}
+	select {
+	case <-r.confirmation.Done:
+		return r.confirmation.Proofs
+	default:
+		return nil
+	}
 }
 
 // receiptFile holds records in their signed encoding. Names and values stay sealed.
@@ -44,14 +76,18 @@ type proofFile struct {
 	Checkpoints uint `json:"checkpoints,omitempty"`
 }
 
-// MarshalJSON gives the file that VerifyReceipt reads.
+// MarshalJSON gives the file that VerifyReceipt reads. For a write across arcs it may wait until those have applied it.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
+	proofs := r.finalProofs()
+	if proofs == nil && r.confirmation != nil {
+		return nil, ErrUnconfirmed
+	}
 	file := receiptFile{Format: receiptFormat, Ring: r.trust.Ring, Transaction: wire.Append(nil, &r.txn)}
 	for _, checkpoint := range r.trust.Since(0) {
 		file.Checkpoints = append(file.Checkpoints, wire.Append(nil, &checkpoint))
 	}
-	for i := range r.proofs {
-		proof := &r.proofs[i]
+	for i := range proofs {
+		proof := &proofs[i]
 		trust := r.trustFor(proof.Cohort)
 		path := proof.Cohort.ShortProof(trust, 0)
 		anchors := append(trust.TakenAnchor(proof.Cohort.Arc.Start), trust.AnchorPaths(proof.Cohort.Arc.Start, trust.Charter().Serial)...) // a device may check it
@@ -119,8 +155,8 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 		if result.Ticket.Body != verified.Transaction || !slices.ContainsFunc(txn.Positions(&body), cohort.Arc.Contains) {
 			return nil, errors.New("a proof is about another transaction")
 		}
-		if !result.Verdict.Yes() && !repeat && result.Verdict != wire.VerdictRead {
-			return nil, fmt.Errorf("arc %s did not say yes", cohort.Arc)
+		if !txn.ProvesPart(&body, result) && !repeat && result.Verdict != wire.VerdictRead {
+			return nil, fmt.Errorf("arc %s did not say yes for good", cohort.Arc)
 		}
 		uncovered = slices.DeleteFunc(uncovered, func(p ring.Position) bool { return cohort.Arc.Contains(p) })
 		if len(verified.Arcs) > 0 && verified.Repeat != repeat {

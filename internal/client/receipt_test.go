@@ -3,10 +3,14 @@ package client
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -25,6 +29,7 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 	reply, err := w.try(request)
 	require.NoError(t, err)
 	good := *reply.Receipt
+	good.proofs, good.confirmation = good.finalProofs(), nil
 	verified, err := w.verify(&good)
 	require.NoError(t, err)
 	require.Len(t, verified.Arcs, 2)
@@ -32,10 +37,11 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 	require.Contains(t, verified.String(), `add "`+keys[1]+`" -30`)
 
 	for name, spoil := range map[string]func(*Receipt){
-		"no proofs":       func(r *Receipt) { r.proofs = nil },
-		"one arc's alone": func(r *Receipt) { r.proofs = r.proofs[:1] },
-		"one arc's twice": func(r *Receipt) { r.proofs[1] = r.proofs[0] },
-		"another amount":  func(r *Receipt) { r.txn.Ops = []wire.Op{r.txn.Ops[0], {Kind: wire.OpAdd, Name: r.txn.Ops[1].Name}} },
+		"no proofs":         func(r *Receipt) { r.proofs = nil },
+		"one arc's alone":   func(r *Receipt) { r.proofs = r.proofs[:1] },
+		"one arc's twice":   func(r *Receipt) { r.proofs[1] = r.proofs[0] },
+		"a provisional yes": func(r *Receipt) { r.proofs = reply.Receipt.proofs },
+		"another amount":    func(r *Receipt) { r.txn.Ops = []wire.Op{r.txn.Ops[0], {Kind: wire.OpAdd, Name: r.txn.Ops[1].Name}} },
 		"an invented cohort": func(r *Receipt) {
 			forger := w.Invent(r.proofs[0].Cohort.Arc.Arc, 5, w.Outsiders()[:7])
 			r.proofs[0].Cohort = forger.Proved
@@ -69,6 +75,36 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 	request.Ops[0] = put(keys[0], "owed")
 	_, err = w.try(request)
 	require.ErrorIs(t, err, &Error{Code: CodeInvalid})
+}
+
+// A dishonest signer saves each result that it gets, and then takes its write back.
+func TestNoFileOfAWriteThatWasTakenBackIsAReceipt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	keys, secrets := w.keysApart(), []wire.ID{{1}, {2}, {3}}
+	request := wire.Txn{App: w.app.Grant.Card.App, ID: wire.ID{1}, Deadline: wire.TimeOf(w.Now().Add(time.Minute)), Hashlocks: txn.Hashlocks(secrets)}
+	for _, key := range keys {
+		request.Ops = append(request.Ops, w.client.sealOp(&Op{Kind: OpAdd, Key: key, Amount: 1}))
+	}
+	var saved [2][]courier.Delivery
+	send := func(half int, step wire.Step, shown ...wire.ID) wire.Verdict {
+		cohort := w.At(ring.Position(half) << 63)
+		signed := wire.Signed{Grant: w.app.Grant, Txns: []wire.Txn{request}, Words: []wire.Word{{Body: request.Hash(), Secrets: shown}}}
+		receipt := cohort.Receipt(&wire.Submit{Entries: []wire.Entry{{Step: step, Signed: signed}}})
+		saved[half] = append(saved[half], courier.Delivery{Cohort: cohort.Proved, Receipt: *receipt})
+		return receipt.Results[0].Result.Verdict
+	}
+	require.Equal(t, wire.VerdictYes, send(0, wire.StepVote))
+	require.Equal(t, wire.VerdictYes, send(1, wire.StepVote))
+	send(0, wire.StepResolve, secrets[1:]...)
+	require.Equal(t, wire.VerdictRetry, send(1, wire.StepProbe, secrets[0]))
+	send(1, wire.StepResolve, secrets[1:]...)
+	for _, first := range saved[0] {
+		for _, second := range saved[1] {
+			_, err := w.verify(&Receipt{trust: w.Trust, txn: request, proofs: []courier.Delivery{first, second}})
+			require.ErrorContains(t, err, "did not say yes")
+		}
+	}
 }
 
 func TestNoChangedByteOfAReceiptsRecordsPasses(t *testing.T) {

@@ -109,6 +109,8 @@ type Txn struct {
 	RequestID string
 	// FirstSending says that no other call has used RequestID, or will before this one ends. A resend that says so can apply twice.
 	FirstSending bool
+	// NeedsReceipt has the reply's Receipt whole at once. The write may then keep its keys locked while one of its arcs is out.
+	NeedsReceipt bool
 	Checks       []Check
 	Ops          []Op
 

@@ -17,7 +17,7 @@ func TestALockAcrossACutIsNotBlamedOnItsSoundArc(t *testing.T) {
 	require.NoError(t, err)
 	r.Run(time.Second)
 	silenceUpperHalf(r)
-	app.Go(client.Txn{Ops: []client.Op{addOp(low, 1), addOp(high, -1)}})
+	app.Go(client.Txn{NeedsReceipt: true, Ops: []client.Op{addOp(low, 1), addOp(high, -1)}}) // so it is not taken back
 	r.Run(time.Second)
 	for _, op := range []client.Op{getOp(low), {Kind: client.OpDelete, Key: low}} {
 		_, err = app.Do(op)

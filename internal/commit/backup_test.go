@@ -12,14 +12,14 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// countedPost counts the requests for votes that it is given.
+// countedPost counts the requests for votes, signed or not, that it is given.
 type countedPost struct {
 	worldPost
 	votes *int
 }
 
 func (p countedPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
-	if entry.Step == wire.StepVote {
+	if entry.Step == wire.StepVote || entry.Step == wire.StepProbe {
 		*p.votes++
 	}
 	return p.worldPost.submit(at, entry, insists, done)

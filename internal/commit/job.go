@@ -31,12 +31,25 @@ func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
 		return
 	}
 	j.attempt = attempt{signed: signed, positions: positions, probes: true, busy: busyKeys{}, first: &positions[own], ended: j.decided}
-	if j.large() {
-		j.attempt.recalls = &j.body
+	if a := &j.attempt; txn.IsProvisional(&signed.Txns[0]) {
+		a.sounding, a.ended, positions = true, j.sounded, slices.DeleteFunc(slices.Clone(positions), f.arc.Contains)
+	} else if j.large() {
+		a.recalls = &j.body
 	}
 	f.jobs = append(f.jobs, j)
 	j.timer = f.host.After(j.turnTime(), j.nextTurn)
 	j.attempt.start(f.host, f.post, &j.attempt, positions)
+}
+
+// sounded follows the other arcs' answers, which make a provisional yes firm. Until then its signer may yet take it back.
+func (j *job) sounded(stopper *courier.Delivery) {
+	a := &j.attempt
+	a.sounding, a.ended, a.asked = false, j.decided, append(a.asked, j.arc)
+	if stopper != a.unsuited || stopper == nil && len(a.signs) == 0 && a.count(wire.VerdictFirm) == 0 { // no other arc needs this one's vote
+		j.decided(stopper)
+	} else {
+		a.start(j.host, j.post, a, slices.DeleteFunc(slices.Clone(a.positions), a.hasYes))
+	}
 }
 
 // large reports whether sending the transaction to every arc would take a noticeable time.

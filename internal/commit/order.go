@@ -50,18 +50,29 @@ type busyKeys map[ring.Position]busyKey
 type busyKey struct {
 	load    uint32
 	crowded bool
-	until   time.Duration
+	// since is when it was first found busy, and heard when last.
+	since, heard time.Duration
 }
 
 func (b busyKeys) note(word *wire.Postponed, now time.Duration) {
 	if len(b) >= maxNotes {
 		clear(b)
 	}
-	b[word.At] = busyKey{word.Load, word.Crowded, now + busyFor}
+	since := now
+	if old, noted := b[word.At]; noted && now < old.heard+2*busyFor {
+		since = old.since
+	}
+	b[word.At] = busyKey{word.Load, word.Crowded, since, now}
+}
+
+// isCrowded reports whether a key takes no intents, and its arc need not be asked for its load. One that has only just become busy may be far busier by now.
+func (b busyKeys) isCrowded(p ring.Position, now time.Duration) bool {
+	key := b[p]
+	return key.crowded && now-key.heard < max(key.heard-key.since, loadSpan/4)
 }
 
 func (b busyKeys) loadAt(p ring.Position, now time.Duration) uint32 {
-	if key := b[p]; key.until > now {
+	if key := b[p]; now < key.heard+busyFor {
 		return key.load
 	}
 	return 0

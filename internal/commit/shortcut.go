@@ -28,14 +28,16 @@ func (b *Block) proven(i int) wire.Proven {
 
 // TellCertified tells other arcs of the yeses in a block that has just been certified.
 func TellCertified(c *courier.Courier, b Block) {
-	b.tell(c, func(v wire.Verdict) bool { return v == wire.VerdictYes }, func(m *wire.Shortcut, i int) {
+	b.tell(c, func(_ *wire.Txn, v wire.Verdict) bool { return v == wire.VerdictYes }, func(m *wire.Shortcut, i int) {
 		m.Certified = append(m.Certified, b.Results[i].Ticket.Body)
 	})
 }
 
-// TellCommitted gives other arcs the votes in a block that cert commits.
+// TellCommitted gives other arcs the votes in a block that cert commits. It leaves out the yeses that a signer's word
+// will stand for, which costs their voters no signatures to check.
 func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
-	b.tell(c, func(v wire.Verdict) bool { return v.Yes() || v.No() }, func(m *wire.Shortcut, i int) {
+	isNews := func(t *wire.Txn, v wire.Verdict) bool { return v.No() || v.Yes() && !txn.IsProvisional(t) }
+	b.tell(c, isNews, func(m *wire.Shortcut, i int) {
 		if m.Votes == nil {
 			m.Votes = &wire.Receipt{Cert: *cert}
 		}
@@ -46,12 +48,12 @@ func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
 }
 
 // tell sends each other arc one message, to which it adds the index of each vote that is news there.
-func (b *Block) tell(c *courier.Courier, isNews func(wire.Verdict) bool, add func(m *wire.Shortcut, i int)) {
+func (b *Block) tell(c *courier.Courier, isNews func(*wire.Txn, wire.Verdict) bool, add func(m *wire.Shortcut, i int)) {
 	out, i := shortcuts{courier: c, from: b.Arc}, 0
 	for e := range b.Entries {
 		entry := &b.Entries[e]
 		for j := range entry.Signed.Txns {
-			if entry.Step == wire.StepVote && isNews(b.Results[i].Verdict) {
+			if entry.Step == wire.StepVote && isNews(&entry.Signed.Txns[j], b.Results[i].Verdict) {
 				out.add(&entry.Signed.Txns[j], func(m *wire.Shortcut) { add(m, i) })
 			}
 			i++
@@ -96,7 +98,7 @@ type shortcuts struct {
 }
 
 func (s *shortcuts) add(t *wire.Txn, add func(*wire.Shortcut)) {
-	for _, to := range otherCohorts(s.courier.Directory(), t, s.from) {
+	for _, to := range s.otherCohorts(t) {
 		if s.messages == nil {
 			s.messages = map[*lineage.Proved]*wire.Shortcut{}
 		}
@@ -113,14 +115,16 @@ func (s *shortcuts) send() {
 	}
 }
 
-// otherCohorts leaves out those that are not known yet. The client's evidence proves them for next time.
-func otherCohorts(d *lineage.Directory, t *wire.Txn, arc ring.Arc) (cohorts []*lineage.Proved) {
-	others := elsewhere(t, arc)
+// otherCohorts leaves out those that are not known yet, and finds them for next time.
+func (s *shortcuts) otherCohorts(t *wire.Txn) (cohorts []*lineage.Proved) {
+	others := elsewhere(t, s.from)
 	if len(others) > txn.MaxPartners {
 		return nil
 	}
 	for _, at := range others {
-		if cohort := d.At(at); cohort != nil && !slices.Contains(cohorts, cohort) {
+		if cohort := s.courier.Directory().At(at); cohort == nil {
+			s.courier.Discover(at)
+		} else if !slices.Contains(cohorts, cohort) {
 			cohorts = append(cohorts, cohort)
 		}
 	}

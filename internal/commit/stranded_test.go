@@ -11,9 +11,6 @@ import (
 )
 
 func TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe(t *testing.T) {
-	if openbug.Fails(t, "J46", "a write to the key that was read") {
-		return
-	}
 	w, _, x, y := bank(t)
 	m := &machine{laptop: laptop{worldPost: w.newPost(true)}, leaked: func(entry wire.Entry) {
 		w.arcs[1].out = w.arcs[1].out || entry.Step == wire.StepVote

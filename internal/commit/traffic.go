@@ -16,6 +16,8 @@ import (
 const (
 	// busyLoad is the load, in reads a second, from which a key goes last.
 	busyLoad = 16
+	// crowdedLoad is that from which even a short intent holds up more than going last on a word costs.
+	crowdedLoad = 40
 	// warmReads is the reads a second from which a key would rather not keep an intent while a busy one goes last.
 	warmReads = 4
 	// A transaction that meets an intent waits for whole blocks, so it counts as many reads.
@@ -123,7 +125,7 @@ func (k keyTraffic) makeRoom(now time.Duration) {
 type busyUse struct {
 	at   ring.Position
 	load uint32
-	// crowded is whether its transactions alone make it busy. Then it gets no intents at all: its arc
+	// crowded is whether it has that load, or its transactions alone make it busy. Then it gets no intents at all: its arc
 	// could not afford their resolutions, nor the key the risk of each.
 	crowded bool
 }
@@ -140,7 +142,7 @@ func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, paired bool,
 		load := traffic.loadOn(useOf(op))
 		warm := paired && min(load, traffic.rates[useQuery]) >= warmReads
 		if (warm || load >= busyLoad) && load >= float64(busiest.load) && arc.Contains(op.Name.Position(app)) {
-			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() >= busyLoad}
+			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() >= busyLoad || load >= crowdedLoad}
 		}
 	}
 	return busiest

@@ -87,7 +87,9 @@ func TestSettlingNeedsOnlyTheKeysOwnArc(t *testing.T) {
 	for _, locked := range []bool{false, true} {
 		h := newHeldUp(t)
 		h.arcs[1].out, h.machine.mute = true, !locked
-		require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, transfer(h.x, h.y, 1)...).Code)
+		call := CallNow(h.machine)
+		call.NeedsReceipt = true // or it would take its yes back
+		require.Equal(t, Unknown, h.awaitAs(h.driver, call, wire.ID{9}, time.Second, transfer(h.x, h.y, 1)...).Code)
 		intents := h.intents()
 		require.True(t, h.settle(add(h.x, 1)))
 		require.Equal(t, intents, h.intents())

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -21,7 +23,7 @@ func (w *world) makeBusy(name wire.Name) {
 	}
 }
 
-func hasWord(entry wire.Entry) bool { return entry.Signed.Last != nil }
+func hasWord(entry wire.Entry) bool { return len(entry.Signed.Words) > 0 }
 
 func TestABusyKeysArcGetsAWordAndItsClientEveryCertificate(t *testing.T) {
 	w := worldOf(t, 1, 2)
@@ -61,13 +63,13 @@ func TestAGateTakesAShortcutOnlyWhereNoWordWillCome(t *testing.T) {
 	first, last := w.arcs[0], w.arcs[1]
 	x, busy := w.NameIn(first.Arc.Arc, 0), w.NameIn(last.Arc.Arc, 0)
 	w.makeBusy(busy)
-	released := func(id int, ops ...wire.Op) int {
-		vote := w.Vote(wire.Txn{App: w.Grant.Card.App, ID: txntest.ID(id), Deadline: first.Time.Add(minLife), Ops: ops})
+	released := func(id int, locks []wire.ID) int {
+		vote := w.Vote(wire.Txn{App: w.Grant.Card.App, ID: txntest.ID(id), Deadline: first.Time.Add(minLife), Ops: []wire.Op{add(x, -1), add(busy, 1)}, Hashlocks: locks})
 		require.Empty(t, last.gate.Sort(host.Sender{Grant: &w.Grant}, last.Arc.Arc, &wire.Submit{Entries: []wire.Entry{vote}}).Entries)
 		return len(last.gate.Take(last.Arc.Arc, &wire.Shortcut{Votes: new(txn.Evidence(&first.Commit(vote)[0]))}))
 	}
-	require.Equal(t, 0, released(1, add(x, -1), add(busy, 1)))
-	require.Equal(t, 1, released(2, add(txn.RecordName(x.Group, txn.RecordFunds, 0), -1), add(busy, 1)))
+	require.Equal(t, 0, released(1, make([]wire.ID, 3)))
+	require.Equal(t, 1, released(2, nil))
 }
 
 // A vote that came sooner could be relayed past the gate, and take an intent.
@@ -88,13 +90,15 @@ func TestWordsAloneKeepAKeyBusyAndAResendOffIt(t *testing.T) {
 	last, from := w.arcs[1], host.Sender{Grant: &w.Grant}
 	x, busy := w.NameIn(w.arcs[0].Arc.Arc, 0), w.NameIn(last.Arc.Arc, 0)
 	request := func(id int) wire.Txn {
-		return wire.Txn{App: w.Grant.Card.App, ID: txntest.ID(id), Ops: []wire.Op{add(x, -1), add(busy, 1)}}
+		return wire.Txn{App: w.Grant.Card.App, ID: txntest.ID(id), Ops: []wire.Op{add(x, -1), add(busy, 1)}, Hashlocks: make([]wire.ID, 3)}
 	}
 	passes := func(signed wire.Signed, insists bool) bool {
 		return len(last.gate.Sort(from, last.Arc.Arc, &wire.Submit{Insists: insists, Entries: []wire.Entry{{Step: wire.StepVote, Signed: signed}}}).Entries) > 0
 	}
 	for id := range 100 {
-		require.True(t, passes(txn.Vouch(w.Trust, w.Signer, &w.Grant, request(id), last.Arc.Arc), false))
+		word := w.Vote(request(id)).Signed
+		word.Words = []wire.Word{{Body: word.Bodies[0]}}
+		require.True(t, passes(word, false))
 	}
 	plain := w.Vote(request(100)).Signed
 	for range 2 {
@@ -103,4 +107,110 @@ func TestWordsAloneKeepAKeyBusyAndAResendOffIt(t *testing.T) {
 		require.True(t, w.sentBack.Requests[0].Crowded)
 	}
 	require.True(t, passes(plain, true))
+}
+
+// tappedPost shows a test each entry, and loses those that the tap refuses.
+type tappedPost struct {
+	worldPost
+	tap func(wire.Entry) bool
+}
+
+func (p tappedPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	if !p.tap(entry) {
+		return p.begin(at, done, func(*trip, *worldArc) {})
+	}
+	return p.worldPost.submit(at, entry, insists, done)
+}
+
+func (w *world) tappedDriver(tap func(wire.Entry) bool) *Driver {
+	return newDriver(w, tappedPost{w.newPost(true), tap}, w.Trust, w.Signer, &w.Grant)
+}
+
+// cutAfter gives a driver, and stops an arc as soon as that sends an entry which is picked.
+func (w *world) cutAfter(a *worldArc, picks func(wire.Entry) bool) *Driver {
+	return w.tappedDriver(func(entry wire.Entry) bool {
+		a.out = picks(entry) || a.out
+		return true
+	})
+}
+
+func isVote(entry wire.Entry) bool { return entry.Step == wire.StepVote }
+
+func TestATransferToAnArcThatHasJustGoneOutFreesItsOtherKey(t *testing.T) {
+	for _, limit := range []time.Duration{time.Second, timeout} {
+		w, _, x, y := bank(t)
+		d := w.cutAfter(w.arcs[1], isVote)
+		outcome := w.await(d, wire.ID{2}, limit, transfer(x, y, 30)...)
+		require.Equal(t, map[bool]Code{true: Unavailable, false: Unknown}[limit == timeout], outcome.Code)
+		require.Equal(t, w.arcs[1].Arc.Arc, outcome.Progress.Arc)
+		w.pass(time.Second)
+		require.Zero(t, w.intents())
+		require.EqualValues(t, 1000, w.balance(x))
+	}
+}
+
+// The silent arc has voted, and its client was not told.
+func TestATransferThatWasTakenBackIsDroppedWhereItHadAYes(t *testing.T) {
+	w, _, x, y := bank(t)
+	far := w.arcs[1]
+	d := w.cutAfter(far, func(entry wire.Entry) bool {
+		if isVote(entry) && !far.out {
+			far.finisher.Committed([]wire.Result{far.Commit(entry)[0].Results[0].Result})
+		}
+		return isVote(entry)
+	})
+	before := w.balance(y)
+	require.Equal(t, Unavailable, w.await(d, wire.ID{2}, timeout, transfer(x, y, 30)...).Code)
+	require.Equal(t, 1, w.intents())
+	far.out = false
+	w.pass(3 * time.Second)
+	require.Zero(t, w.intents())
+	require.Equal(t, []int64{1000, before}, []int64{w.balance(x), w.balance(y)})
+}
+
+func TestATransferThatIsTakenBackTooLateCommitsWithItsResults(t *testing.T) {
+	w, _, x, y := bank(t)
+	near, far := w.arcs[0], w.arcs[1]
+	healed := false
+	d := w.cutAfter(far, func(entry wire.Entry) bool {
+		if t := entry.Signed.Txns[0]; hasWord(entry) && entry.Step == wire.StepProbe { // a finisher gets there first
+			near.Commit(txn.Unsigned(wire.StepProbe, t, txn.Evidence(&far.Commit(txn.Unsigned(wire.StepProbe, t))[0])))
+			far.out, healed = false, true
+		}
+		return isVote(entry) && !healed
+	})
+	outcome := w.await(d, wire.ID{2}, timeout, append(transfer(x, y, 30), get(x))...)
+	require.Equal(t, Committed, outcome.Code)
+	require.EqualValues(t, 1, outcome.Txn.Attempt)
+	require.EqualValues(t, 970, outcome.Results[2].Number)
+	w.pass(time.Second)
+	require.Zero(t, w.intents())
+}
+
+func TestNoWordIsGivenToABusyArcThatHasJustGoneOut(t *testing.T) {
+	w, d, x, busy := bank(t)
+	w.makeBusy(busy)
+	require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, transfer(x, busy, 30)...).Code)
+	w.pass(2 * justNow)
+	w.arcs[1].out = true
+	require.Equal(t, Unavailable, w.await(d, wire.ID{3}, timeout, transfer(x, busy, 30)...).Code)
+	require.Zero(t, w.intents())
+	require.EqualValues(t, 970, w.balance(x))
+}
+
+func TestFinishersCommitATransferWhoseClientDiedWithEveryYes(t *testing.T) {
+	w := worldOf(t, 1, 2)
+	var ops []wire.Op
+	for _, a := range w.arcs[:3] {
+		ops = append(ops, add(w.NameIn(a.Arc.Arc, 0), 1))
+	}
+	d := w.tappedDriver(func(entry wire.Entry) bool { return entry.Step != wire.StepResolve })
+	require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, ops...).Code)
+	require.Equal(t, 3, w.intents())
+	w.pass(4 * time.Second)
+	require.Zero(t, w.intents())
+	require.Positive(t, w.verdicts[wire.VerdictFirm])
+	for _, op := range ops {
+		require.EqualValues(t, 1, w.balance(op.Name))
+	}
 }

@@ -23,6 +23,9 @@ func (c *Courier) Tell(cohort *lineage.Proved, m wire.Message) {
 	c.host.Send(to, m)
 }
 
+// Discover looks a position's cohort up, for a later Tell.
+func (c *Courier) Discover(at ring.Position) { c.lookUp(at) }
+
 // Coordinates takes a peer's word that it coordinates the arc at a position.
 func (c *Courier) Coordinates(from wire.Key, at ring.Position) {
 	if cohort := c.directory.At(at); cohort != nil && cohort.Seat(from) >= 0 {

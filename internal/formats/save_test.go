@@ -59,7 +59,9 @@ func TestSave(t *testing.T) {
 	w.awaitBridge()
 	w.fill("after", m.Deleted)
 	m.Remembered, m.Unresolved = w.accounts("remembered"), w.accounts("unresolved")
-	require.NoError(t, jsonfile.Write(filepath.Join(w.dir, receiptFile), w.send(m.Remembered).Receipt, jsonfile.Public))
+	receipt := w.send(m.Remembered).Receipt
+	client.LetWait(receipt, t.Context().Done())
+	require.NoError(t, jsonfile.Write(filepath.Join(w.dir, receiptFile), receipt, jsonfile.Public))
 	m.Uncommitted = w.accounts("uncommitted")
 	for _, key := range w.scan() {
 		m.Keys[key] = w.read(key)

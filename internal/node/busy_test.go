@@ -88,7 +88,9 @@ func TestCoordinatorsFinishATransferBetweenThemselves(t *testing.T) {
 			w, a, b := acquainted(t)
 			w.keepReading(map[string]int{b: reads}, b)
 			w.pass = func(_, to *sim.Host, _ wire.Message) bool { return to != w.app.Host }
-			call := w.app.Go(addToBoth(a, b))
+			transfer := addToBoth(a, b)
+			transfer.NeedsReceipt = true // or its arcs would await its word
+			call := w.app.Go(transfer)
 			w.Run(10 * time.Millisecond)
 			call.Cancel()
 			w.Run(500 * time.Millisecond)

@@ -13,15 +13,18 @@ import (
 
 // vote is what a position that remembers a yes has said.
 func (m *memo) vote() (wire.Verdict, string) {
-	if m.Verdict == wire.VerdictYes && m.Detail != "" {
-		return wire.VerdictWrongKind, m.Detail
+	switch {
+	case m.Verdict != wire.VerdictYes || m.Detail == "":
+		return m.Verdict, ""
+	case m.Detail == firmDetail:
+		return wire.VerdictFirm, ""
 	}
-	return m.Verdict, ""
+	return wire.VerdictWrongKind, m.Detail
 }
 
 // HoldsIntent reports whether a vote's arc has locked its keys, and so needs a resolution.
 func HoldsIntent(vote *wire.Result) bool {
-	return vote.Verdict == wire.VerdictYes || vote.Verdict == wire.VerdictWrongKind && vote.Shared
+	return vote.Verdict == wire.VerdictYes || vote.Verdict == wire.VerdictFirm || vote.Verdict == wire.VerdictWrongKind && vote.Shared
 }
 
 // FailsEverywhere reports whether one arc's verdict is to become the outcome in a transaction's others,

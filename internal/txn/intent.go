@@ -32,7 +32,7 @@ func (p *part) placeIntent(mayCommit bool) (charged int64) {
 	}
 	p.saveCells()
 	signed := p.entry.Signed
-	signed.Txns = []wire.Txn{*p.txn}
+	signed.Txns, signed.Words = []wire.Txn{*p.txn}, nil // a block pools its entries' words
 	request := p.encode(&signed)
 	var copied [2]bool
 	stored := 0

@@ -14,20 +14,39 @@ const stallWaits = 8
 // does not tell of deadlocks. Votes across arcs are refused there at once, or their own intents would spread the stall to other keys.
 type stalls struct {
 	now time.Duration
-	// met is when each older intent was first in a vote's way, for this block and for the last.
-	met, metBefore map[wire.Hash]time.Duration
+	// met is when each intent was first in the way, of a vote or of reads that votes were held for, and when last.
+	met map[wire.Hash]meetings
 	// found is when each key was last stalled.
 	found map[wire.Name]time.Duration
 }
 
+type meetings struct{ first, last time.Duration }
+
 func (s *stalls) beginBlock(now time.Duration) *stalls {
-	if s.found == nil {
-		s.met, s.metBefore, s.found = map[wire.Hash]time.Duration{}, map[wire.Hash]time.Duration{}, map[wire.Name]time.Duration{}
+	if s.now = now; s.found == nil {
+		s.met, s.found = map[wire.Hash]meetings{}, map[wire.Name]time.Duration{}
 	}
-	s.now, s.met, s.metBefore = now, s.metBefore, s.met
-	clear(s.met)
+	maps.DeleteFunc(s.met, func(_ wire.Hash, m meetings) bool { return now-m.last > drainWait*2 })
 	maps.DeleteFunc(s.found, func(_ wire.Name, at time.Duration) bool { return now-at > stallWaits*drainWait })
 	return s
+}
+
+// lasts notes that an intent is in the way, and reports whether it has been for nearly all of drainWait.
+func (s *stalls) lasts(held *wire.Lock) bool {
+	m, seen := s.met[held.Body]
+	if !seen {
+		m.first = s.now
+	}
+	s.met[held.Body] = meetings{m.first, s.now}
+	return s.now-m.first >= drainWait-patience/2
+}
+
+// isStuck reports whether a key has such an intent. Holding others back for its readers would not free it.
+func (s *stalls) isStuck(c *cell) (stuck bool) {
+	for i := range c.head.Locks {
+		stuck = s.lasts(&c.head.Locks[i]) || stuck
+	}
+	return stuck
 }
 
 // meets notes the older intents in a vote's way, and reports whether one is on a stalled key.
@@ -38,11 +57,7 @@ func (s *stalls) meets(p *part) (stalled bool) {
 			if !older(held, &c.want) {
 				return
 			}
-			since, seen := s.metBefore[held.Body]
-			if !seen {
-				since = s.now
-			}
-			if s.met[held.Body] = since; s.now-since >= drainWait-patience/2 {
+			if s.lasts(held) {
 				s.found[c.name] = s.now
 			}
 			_, found := s.found[c.name]

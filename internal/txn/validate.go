@@ -19,6 +19,8 @@ func validate(t *wire.Txn, mayWithhold bool) error {
 		return reject(wire.ReasonTooLarge, "a transaction has at most %d checks and %[1]d ops", MaxOps)
 	case len(t.Checks)+len(t.Ops) > MaxKeys && countKeys(t) > MaxKeys:
 		return reject(wire.ReasonTooLarge, "a transaction names at most %d keys", MaxKeys)
+	case len(t.Hashlocks) > 0 && len(t.Hashlocks) != 1+len(Positions(t)):
+		return reject(wire.ReasonInvalid, "the transaction needs a hash lock for each position and one more, or none")
 	case t.Born < 0 || t.Deadline < 0 || max(t.Born, t.Deadline) > 1<<60:
 		return reject(wire.ReasonInvalid, "the transaction's times are out of range: check the clock")
 	}
@@ -69,6 +71,9 @@ func countKeys(t *wire.Txn) int {
 func Permits(grant *wire.Grant, t *wire.Txn) error {
 	if err := cardPermits(grant, t); err != nil {
 		return err
+	}
+	if len(t.Hashlocks) > 0 && !MayDecide(grant, t) {
+		return reject(wire.ReasonDenied, "the signer's word does not count for this transaction: send it with no hash locks")
 	}
 	if pass := grant.Acting(); pass != nil {
 		return permitsMember(pass, t)

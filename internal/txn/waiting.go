@@ -40,6 +40,8 @@ type queue struct {
 	wanted ages
 	// starved has the same for writes that have waited long, which further readers must not pass.
 	starved ages
+	// spoilt has the keys where a vote has waited its longest, and takes its intent.
+	spoilt ages
 	// waited is how long the vote being tried has been queued.
 	waited time.Duration
 	// intentLife is how long most intents last.
@@ -135,8 +137,8 @@ func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
 		// One that waits wants its free keys too, or they would be taken by the time that the others were free.
 		if inTurn || c.hindrance() != unhindered {
 			q.wanted.add(c.name, c.want.Born)
-		} else if !atOnce && !urgency.InTheWay {
-			held = held || q.yields(c, urgency.Follows)
+		} else if _, spoilt := q.spoilt[c.name]; !atOnce && !urgency.InTheWay && !spoilt {
+			held = held || q.yields(c, urgency.Follows) && !q.stalls.isStuck(c)
 		}
 		if inTurn && (q.waited >= q.intentLife || !p.sharesLocks()) {
 			q.losePatience(c)
@@ -144,6 +146,10 @@ func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
 	}
 	if inWay == olderLock && !inTurn {
 		return len(p.others) == 0 && q.waited < patience
+	}
+	// The others that are held go with it. One by one, they would never leave the key free, and so would all be held as long.
+	for i := 0; held && !inTurn && q.waited >= drainWait && i < len(p.cells); i++ {
+		q.spoilt.add(p.cells[i].name, 0)
 	}
 	return (held || inTurn) && q.waited < drainWait
 }

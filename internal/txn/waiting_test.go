@@ -90,3 +90,24 @@ func TestAVoteThatFollowsPassesOnlyReadsThatHaveNotWaitedLong(t *testing.T) {
 	require.NoError(t, pool.Add(a.Vote(late), 0))
 	require.Empty(t, a.Fill(pool, 250*time.Millisecond, read))
 }
+
+func TestAddsAreNotHeldForReadsOfAKeyWhoseIntentIsStuck(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	a.expect(wire.VerdictYes, a.request(add(x, 1), add(y, 1)))
+	pool, _ := queued(t, a, a.request(add(x, 1), add(y, 1)))
+	read := a.query(get(x))
+	require.Empty(t, a.Fill(pool, 0, read))
+	require.Len(t, a.Fill(pool, 1200*time.Millisecond, read), 1)
+	require.NoError(t, pool.Add(a.Vote(a.request(add(x, 1), add(y, 1))), 2*time.Second))
+	require.Len(t, a.Fill(pool, 2*time.Second, read), 1)
+}
+
+// One by one, they would never leave the key free.
+func TestVotesThatAreHeldForReadsGoTogether(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	pool, _ := queued(t, a, a.request(add(x, 1), add(y, 1)))
+	read := a.query(get(x))
+	require.NoError(t, pool.Add(a.Vote(a.request(add(x, 1), add(y, 1))), time.Second))
+	require.Empty(t, a.Fill(pool, time.Second, read))
+	require.Len(t, a.Fill(pool, 1200*time.Millisecond, read), 2)
+}

@@ -15,6 +15,8 @@ type Postponed struct {
 	Load uint32
 	// Crowded is whether the key is to take no intent at all, so that a vote need not come before the others' yeses.
 	Crowded bool
+	// Stalled is whether the arc has had votes for a while, and committed nothing.
+	Stalled bool
 }
 
 // AskLast is a coordinator's unproved word that it has dropped some votes, and wants them again

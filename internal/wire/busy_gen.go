@@ -78,8 +78,8 @@ func (z *AskLast) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Body.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Body")
@@ -88,6 +88,7 @@ func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.At))
 	o = msgp.AppendUint32(o, z.Load)
 	o = msgp.AppendBool(o, z.Crowded)
+	o = msgp.AppendBool(o, z.Stalled)
 	return
 }
 
@@ -99,8 +100,8 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Body.UnmarshalMsg(bts)
@@ -127,12 +128,17 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Crowded")
 		return
 	}
+	z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stalled")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Postponed) Msgsize() (s int) {
-	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -167,10 +167,12 @@ const (
 	VerdictDenied
 	// VerdictUngranted says the same to a pass for which the arc stores nothing. So it is no vote.
 	VerdictUngranted
+	// VerdictFirm is a VerdictYes that the attempt's signer can no longer take back.
+	VerdictFirm
 )
 
-// Yes reports whether the verdict is a final vote to commit.
-func (v Verdict) Yes() bool { return v == VerdictCommitted || v == VerdictYes }
+// Yes reports whether the verdict is a vote to commit. If the attempt has Hashlocks, its signer may yet take a VerdictYes back.
+func (v Verdict) Yes() bool { return v == VerdictCommitted || v == VerdictYes || v == VerdictFirm }
 
 // No reports whether the verdict proves that the attempt can never gather every yes.
 func (v Verdict) No() bool {

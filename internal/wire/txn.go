@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/lanternfield/ringcohort/internal/ring"
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
@@ -200,9 +204,11 @@ type txnFields struct {
 	Ops      []Op
 	// Acting is nil unless the app has members.
 	Acting *Acting
+	// Hashlocks, if there are any, let the signer decide the attempt by a Word. The first takes it back, and the rest are for its positions.
+	Hashlocks []ID
 }
 
-const txnFieldCount = 8
+const txnFieldCount = 9
 
 // LastingID, in Born, has arcs refuse the request's id for good once they forget its outcome. It is no field of its
 // own because an arc of rules 6 must be able to read, and so to end, any attempt that another arc has an intent for.
@@ -211,23 +217,28 @@ const LastingID Time = 1 << 59
 // Birth is Born without LastingID.
 func (t *Txn) Birth() Time { return t.Born &^ LastingID }
 
-// MarshalMsg leaves out a nil Acting, which rules before 6 never set.
+// MarshalMsg leaves out a nil Acting and Hashlocks, which earlier rules never set.
 func (t *Txn) MarshalMsg(buf []byte) ([]byte, error) {
 	all, err := (*txnFields)(t).MarshalMsg(buf)
-	return trimOptional(all, len(buf), t.Acting == nil), err
+	return trimOptional(all, len(buf), t.Acting == nil, len(t.Hashlocks) == 0), err
 }
 
 // UnmarshalMsg reads either form.
 func (t *Txn) UnmarshalMsg(data []byte) ([]byte, error) {
-	if err := checkFields(data, txnFieldCount-1, txnFieldCount); err != nil {
+	if err := checkFields(data, txnFieldCount-2, txnFieldCount); err != nil {
 		return data, err
 	}
-	t.Acting = nil
+	t.Acting, t.Hashlocks = nil, nil
 	return (*txnFields)(t).UnmarshalMsg(data)
 }
 
 // Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
-func (t *Txn) Msgsize() int { return (*txnFields)(t).Msgsize() - countOmitted(t.Acting == nil) }
+func (t *Txn) Msgsize() int {
+	if len(t.Hashlocks) > 0 {
+		return (*txnFields)(t).Msgsize()
+	}
+	return (*txnFields)(t).Msgsize() - msgp.ArrayHeaderSize - countOmitted(t.Acting == nil)
+}
 
 // Hash is the body hash, which names the attempt everywhere.
 func (t *Txn) Hash() Hash { return Sum("txn", t.Withholding()) }
@@ -241,16 +252,16 @@ type signedFields struct {
 	Bodies    Hashes
 	Signature Signature
 	Txns      []Txn
-	// Last, if it is set, makes the signature that of a Word for this arc.
-	Last *Arc
+	// Words need no signature, so any step may have them.
+	Words []Word
 }
 
 const signedFieldCount = 5
 
-// MarshalMsg leaves out a nil Last, which rules before 8 never set.
+// MarshalMsg leaves out empty Words, which rules before 8 never set.
 func (s *Signed) MarshalMsg(buf []byte) ([]byte, error) {
 	all, err := (*signedFields)(s).MarshalMsg(buf)
-	return trimOptional(all, len(buf), s.Last == nil), err
+	return trimOptional(all, len(buf), len(s.Words) == 0), err
 }
 
 // UnmarshalMsg reads either form.
@@ -258,17 +269,19 @@ func (s *Signed) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err := checkFields(data, signedFieldCount-1, signedFieldCount); err != nil {
 		return data, err
 	}
-	s.Last = nil
+	s.Words = nil
 	return (*signedFields)(s).UnmarshalMsg(data)
 }
 
 // Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
-func (s *Signed) Msgsize() int { return (*signedFields)(s).Msgsize() - countOmitted(s.Last == nil) }
+func (s *Signed) Msgsize() int {
+	return (*signedFields)(s).Msgsize() - countOmitted(len(s.Words) == 0)*msgp.ArrayHeaderSize
+}
 
-// Word is a signer's statement that all of some attempts' keys outside the Last arc have a certified yes.
+// Word is what a signer has decided of an attempt: the secrets of some of its Hashlocks.
 type Word struct {
-	Last   Arc
-	Bodies Hashes
+	Body    Hash
+	Secrets []ID
 }
 
 // Hashes is a list of hashes that can be signed.
@@ -304,4 +317,4 @@ type Entry struct {
 }
 
 // ShowsVotes reports whether an entry says how other arcs have voted, by evidence or by its signer's word. Their keys may be locked meanwhile.
-func (e *Entry) ShowsVotes() bool { return len(e.Evidence) > 0 || e.Signed.Last != nil }
+func (e *Entry) ShowsVotes() bool { return len(e.Evidence) > 0 || len(e.Signed.Words) > 0 }

@@ -390,16 +390,16 @@ func (z *Word) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Last.MarshalMsg(o)
+	o, err = z.Body.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Last")
+		err = msgp.WrapError(err, "Body")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
-	for za0001 := range z.Bodies {
-		o, err = z.Bodies[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Secrets)))
+	for za0001 := range z.Secrets {
+		o, err = z.Secrets[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
+			err = msgp.WrapError(err, "Secrets", za0001)
 			return
 		}
 	}
@@ -418,30 +418,30 @@ func (z *Word) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Last.UnmarshalMsg(bts)
+	bts, err = z.Body.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Last")
+		err = msgp.WrapError(err, "Body")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
+		err = msgp.WrapError(err, "Secrets")
 		return
 	}
 	if zb0002 > z1d17aa22limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Bodies) >= int(zb0002) {
-		z.Bodies = (z.Bodies)[:zb0002]
+	if cap(z.Secrets) >= int(zb0002) {
+		z.Secrets = (z.Secrets)[:zb0002]
 	} else {
-		z.Bodies = make(Hashes, zb0002)
+		z.Secrets = make([]ID, zb0002)
 	}
-	for za0001 := range z.Bodies {
-		bts, err = z.Bodies[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Secrets {
+		bts, err = z.Secrets[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
+			err = msgp.WrapError(err, "Secrets", za0001)
 			return
 		}
 	}
@@ -451,9 +451,9 @@ func (z *Word) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Word) Msgsize() (s int) {
-	s = 1 + z.Last.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Bodies {
-		s += z.Bodies[za0001].Msgsize()
+	s = 1 + z.Body.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Secrets {
+		s += z.Secrets[za0001].Msgsize()
 	}
 	return
 }
@@ -741,13 +741,22 @@ func (z *signedFields) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Last == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Last.MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Words)))
+	for za0003 := range z.Words {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Words[za0003].Body.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Last")
+			err = msgp.WrapError(err, "Words", za0003, "Body")
 			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Words[za0003].Secrets)))
+		for za0004 := range z.Words[za0003].Secrets {
+			o, err = z.Words[za0003].Secrets[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Words", za0003, "Secrets", za0004)
+				return
+			}
 		}
 	}
 	return
@@ -828,20 +837,58 @@ func (z *signedFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Last = nil
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Words")
+			return
+		}
+		if zb0004 > z1d17aa22limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Words) >= int(zb0004) {
+			z.Words = (z.Words)[:zb0004]
 		} else {
-			if z.Last == nil {
-				z.Last = new(Arc)
-			}
-			bts, err = z.Last.UnmarshalMsg(bts)
+			z.Words = make([]Word, zb0004)
+		}
+		for za0003 := range z.Words {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Last")
+				err = msgp.WrapError(err, "Words", za0003)
 				return
+			}
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				return
+			}
+			bts, err = z.Words[za0003].Body.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Words", za0003, "Body")
+				return
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Words", za0003, "Secrets")
+				return
+			}
+			if zb0006 > z1d17aa22limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Words[za0003].Secrets) >= int(zb0006) {
+				z.Words[za0003].Secrets = (z.Words[za0003].Secrets)[:zb0006]
+			} else {
+				z.Words[za0003].Secrets = make([]ID, zb0006)
+			}
+			for za0004 := range z.Words[za0003].Secrets {
+				bts, err = z.Words[za0003].Secrets[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Words", za0003, "Secrets", za0004)
+					return
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -869,10 +916,12 @@ func (z *signedFields) Msgsize() (s int) {
 	for za0002 := range z.Txns {
 		s += z.Txns[za0002].Msgsize()
 	}
-	if z.Last == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Last.Msgsize()
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Words {
+		s += 1 + z.Words[za0003].Body.Msgsize() + msgp.ArrayHeaderSize
+		for za0004 := range z.Words[za0003].Secrets {
+			s += z.Words[za0003].Secrets[za0004].Msgsize()
+		}
 	}
 	return
 }
@@ -880,8 +929,8 @@ func (z *signedFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *txnFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.App.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "App")
@@ -925,6 +974,14 @@ func (z *txnFields) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Acting.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Acting")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashlocks)))
+	for za0003 := range z.Hashlocks {
+		o, err = z.Hashlocks[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashlocks", za0003)
 			return
 		}
 	}
@@ -1049,6 +1106,31 @@ func (z *txnFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashlocks")
+			return
+		}
+		if zb0004 > z1d17aa22limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Hashlocks) >= int(zb0004) {
+			z.Hashlocks = (z.Hashlocks)[:zb0004]
+		} else {
+			z.Hashlocks = make([]ID, zb0004)
+		}
+		for za0003 := range z.Hashlocks {
+			bts, err = z.Hashlocks[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashlocks", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1075,6 +1157,10 @@ func (z *txnFields) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Acting.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Hashlocks {
+		s += z.Hashlocks[za0003].Msgsize()
 	}
 	return
 }

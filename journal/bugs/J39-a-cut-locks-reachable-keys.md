@@ -1,6 +1,6 @@
 # J39: in a cut, keys whose own arc serves are refused
 
-**Open.** If a cut stops one arc in the middle of a transaction, that transaction's keys in other arcs can be `unavailable` until the cut heals. A busy account is the likeliest. Nothing is lost.
+**Open.** If an arc goes out in the middle of a transaction that its sender cannot take back, the keys in other arcs take only adds until it returns. That is a payment with a busy account there, a member's, or one whose sender is cut off too. Nothing is lost.
 
 **Concerns** apps.
 
@@ -12,6 +12,6 @@ On 48 peers with one hot account, two seeds of four answered under half.
 **Cause.** Mostly intents that wait for an arc which is out of reach. That arc may have voted yes, so the key's own cannot decide alone.
 Copies had been suspected. Nine small runs with no hot key, six of them with newcomers joining, answered every servable request.
 
-**Not tried.** Any fix. It needs a transaction's outcome to be decided in one arc, and even then blocks whenever that one is cut off.
+**Fix, in part.** A trusted signer [takes its attempt back](../taking-back.md). That entry says why the rest cannot be decided.
 
 **Test.** `TestACutFailsNoRequestWhoseSuperMajorityIsInReach`, marked.

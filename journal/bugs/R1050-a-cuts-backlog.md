@@ -26,4 +26,4 @@
 So the fix helps in the first 10 s on both seeds, but seed 4400 did worse in the next ten, and no better in all. Its last failure came 36 s after the healing, and seed 1's after 9.
 My first guess was that blocks had grown with the timeout. Shrinking them does harm.
 
-**Tests.** `TestSlowUplinksFailNoWriteOnceACutHasHealed` is marked, and so is `TestACutsBacklogFailsNoLaterWrite`, whose eight seeds passed only until other timings changed. `TestAnArcWorksOffACutsTransfersInTwentySeconds` bounds it, on 5 Mbit/s.
+**Tests.** `TestSlowUplinksFailNoWriteOnceACutHasHealed` is marked. `TestACutsBacklogFailsNoLaterWrite` passes since signers [take their attempts back](../taking-back.md). `TestAnArcWorksOffACutsTransfersInTwentySeconds` bounds it, on 5 Mbit/s.

@@ -50,7 +50,8 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"no ttl counts from the past", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Fast < now.Add(-fastSlack)", alwaysFalse}}},
 		{"no key expires by the future", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Slow > now.Add(MaxEarly-fastSlack)", alwaysFalse}}},
 		{"another quota needs an honest voter", "TestNoLiarExploitsAnOvertakenQuota", search.WrongQuota, []cut{{"roster/quotas.go", "c.Faults()", oneFewer}}},
-		{"a word is signed", words, search.Torn, []cut{{"txn/word.go", "last != nil", alwaysFalse}}},
+		{"a word needs its secret", words, search.Torn, []cut{{"txn/word.go", "slices.Contains(opened, t.Hashlocks[1+i])", alwaysTrue}}},
+		{"a provisional yes proves nothing", words, search.Torn, []cut{{"txn/word.go", "verdict != wire.VerdictYes || !IsProvisional(t)", alwaysTrue}}},
 		{"no word for a loan", words, search.Perjured, []cut{{"txn/word.go", "op.Kind == wire.OpLend", alwaysFalse}}},
 		{"no word for a payment", words, search.Perjured, []cut{{"txn/word.go", "grant.Acting() == nil", alwaysTrue}, {"txn/word.go", "writesRecord(op)", alwaysFalse}}},
 		{"a word excuses no deadline", words, search.Perjured, []cut{{"txn/vote.go", "p.heard.accepted || p.heard.repeated", orVouched}}},
@@ -77,4 +78,4 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 const unchecked form = "func() (Cert, error) { if %s { return Cert{certified}, nil }; return %s }()"
 
 // orVouched lets a word stand for a condition.
-const orVouched form = "(%s && p.vouchedFor() || %s)"
+const orVouched form = "(%s && p.heard.vouched || %s)"

@@ -37,8 +37,10 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a cohort speaks for its own arc", "txn/admit.go", "p.Result.Arc != cohort.Arc", alwaysFalse, "TestAdmitChecksEvidence"},
 
 		// A false word gains its signer nothing, and nobody else can give one.
-		{"a word is signed", "txn/word.go", "last != nil", alwaysFalse, "TestOnlyTheSignerGivesAWord"},
-		{"a word covers only what lies outside its arc", "txn/word.go", "slices.ContainsFunc(p.others, p.entry.Signed.Last.Contains)", alwaysFalse, "TestAWordCoversNothingInTheArcThatItNames"},
+		{"a word needs its secret", "txn/word.go", "slices.Contains(opened, t.Hashlocks[1+i])", alwaysTrue, "TestAWordCoversOnlyThePositionsWhoseSecretsItHas"},
+		{"so does taking back", "txn/word.go", "slices.Contains(opened, t.Hashlocks[0])", alwaysTrue, "TestOnlyTheSignerGivesAWordOrTakesAYesBack"},
+		{"a provisional yes proves nothing", "txn/word.go", "verdict != wire.VerdictYes || !IsProvisional(t)", alwaysTrue, "TestAProvisionalYesCommitsNothingElsewhereAndCanBeTakenBack"},
+		{"a get sees past one only on a word", "txn/view.go", "!p.heard.vouched", alwaysFalse, "TestAGetSeesPastAProvisionalYesOnlyOnTheSignersWord"},
 		{"a member's word does not count", "txn/word.go", "grant.Acting() == nil", alwaysTrue, "TestAWordDoesNotCountWhereThePartsMustBalance"},
 		{"nor one for a loan", "txn/word.go", "op.Kind == wire.OpLend", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},
 		{"nor one for members' records", "txn/word.go", "writesRecord(op)", alwaysFalse, "TestAWordDoesNotCountWhereThePartsMustBalance"},

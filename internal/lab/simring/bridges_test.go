@@ -294,7 +294,7 @@ func TestAReceiptVerifiesIfACheckpointCameBetweenItsArcsAnswers(t *testing.T) {
 		require.NoError(t, err)
 		next.Anchors = append(next.Anchors, passedOver.Anchor())
 	}
-	call := app.Go(client.Txn{Ops: addInEachArc(app, 1)})
+	call := app.Go(client.Txn{NeedsReceipt: true, Ops: addInEachArc(app, 1)})
 	require.True(t, b.RunUntil(5*time.Second, func() bool { return answered }))
 	b.Run(100 * time.Millisecond)
 	app.Process().After(0, func() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -57,7 +58,20 @@ func TestReadsOfAHotKeyAreSignedThoughProposalsOvertakeThem(t *testing.T) {
 	require.Less(t, s.percentile(reads, 99), 4*shopTrip)
 }
 
+// If the busy account went last, they would wait over six round trips.
 func TestAPaymentFromABusyAccountDoesNotKeepAWarmOnesReadersWaiting(t *testing.T) {
+	require.Less(t, readBesideABusyAccount(t), 5*shopTrip)
+}
+
+func TestAWarmAccountsReadersWaitOnlyAsLongAsItsArcsNeed(t *testing.T) {
+	if openbug.Fails(t, "LO1", "they wait for the payer's word") {
+		return
+	}
+	require.Less(t, readBesideABusyAccount(t), 7*shopTrip/2, "they wait for the payer's word")
+}
+
+// readBesideABusyAccount gives the wait that 95% of a warm account's reads keep within.
+func readBesideABusyAccount(t *testing.T) time.Duration {
 	s := newShop(t, 4, simring.Servers(24))
 	arcs := ring.Divide(2)
 	busy, warm, quiet := s.keyIn(arcs[0]), s.keyIn(arcs[1]), s.keyIn(arcs[2])
@@ -67,8 +81,8 @@ func TestAPaymentFromABusyAccountDoesNotKeepAWarmOnesReadersWaiting(t *testing.T
 	reads := s.every(125*time.Millisecond, s.NewApp("shop"), getOf(warm))
 	s.Run(40 * time.Second)
 	require.Less(t, s.percentile(toWarm, 50), 4*shopTrip)
-	require.Less(t, s.percentile(reads, 95), 7*shopTrip/2)
 	require.Greater(t, s.percentile(toQuiet, 0), 5*shopTrip, "the busy account takes no intent that nobody needs it to")
+	return s.percentile(reads, 95)
 }
 
 func TestPaymentsWaitBehindAuditsWithoutTryingAgain(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -26,9 +25,6 @@ func TestAnArcWorksOffACutsTransfersInTwentySeconds(t *testing.T) {
 
 func TestACutsBacklogFailsNoLaterWrite(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1050", "later writes answered") {
-		return
-	}
 	for shift := range uint64(8) {
 		l, transfers := afterALongCut(t, shift)
 		l.offer(5*time.Second, transfers)

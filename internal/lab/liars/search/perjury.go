@@ -93,11 +93,11 @@ func (p *perjurer) transfer(w *world, from int) wire.Txn {
 		wire.Op{Kind: wire.OpAdd, Name: wire.Name{Group: p.groupIn(w, 1-from, plainGroup)}, Amount: 1})
 }
 
-// send gives a vote to every holder of one half of the ring, with a word for some arc unless that is nil.
-func (p *perjurer) send(w *world, by signer, t wire.Txn, half int, last *ring.Arc) {
+// send gives a vote to every holder of one half of the ring, with a word if it has any secrets.
+func (p *perjurer) send(w *world, by signer, t wire.Txn, half int, secrets []wire.ID) {
 	signed := txn.Sign(w.Peers[0].Trust, by.Signer, &by.grant, t)
-	if last != nil {
-		signed = txn.Vouch(w.Peers[0].Trust, by.Signer, &by.grant, t, *last)
+	if len(secrets) > 0 {
+		signed.Words = []wire.Word{{Body: t.Hash(), Secrets: secrets}}
 	}
 	submit := &wire.Submit{Position: ring.Position(half) << 63, Insists: true, Entries: []wire.Entry{{Step: wire.StepVote, Signed: signed}}}
 	for _, peer := range w.Peers {
@@ -106,10 +106,9 @@ func (p *perjurer) send(w *world, by signer, t wire.Txn, half int, last *ring.Ar
 	w.Run(4 * beat)
 }
 
-// someArc is mostly the one that is asked.
-func someArc(d dice, half int) *ring.Arc {
-	halves := ring.Arc{}.Halves()
-	return usually(d, "arc in the word", &halves[half], &halves[half], &halves[1-half], &ring.Arc{}, new(halves[half].Halves()[0]))
+// someOf is mostly the secrets of all positions, and otherwise some of those or the one that takes the attempt back.
+func someOf(d dice, secrets []wire.ID) []wire.ID {
+	return usually(d, "secrets in the word", secrets[1:], secrets[1:], secrets[1:2], secrets[2:], secrets[:1], secrets)
 }
 
 // perjure has a signer ask one arc, on a false word, for something that it could not get by sending that part alone.
@@ -130,8 +129,9 @@ func perjure(w *world, d dice) {
 		by = p.device(w, wire.Device{Groups: []wire.ID{t.Ops[0].Name.Group}})
 	}
 	w.note("a signer's false word asks arc %d for %s", half, what)
+	secrets := lockAll(&t)
 	p.forbidden = append(p.forbidden, gain{vote{t.Hash(), half}, what})
-	p.send(w, by, t, half, someArc(d, half))
+	p.send(w, by, t, half, someOf(d, secrets))
 }
 
 // payment is from a member that has no account, to one that the owner opens in a half of the ring.
@@ -151,18 +151,19 @@ func (p *perjurer) payment(w *world, half int) (signer, wire.Txn) {
 	return by, t
 }
 
-// tear sends a transfer's parts apart, with or without words, in the hope of a receipt for one that did not all apply.
+// tear sends a transfer's parts apart, with or without words, in the hope of final yeses to one that did not all apply.
 func tear(w *world, d dice) {
 	p, first := &w.perjurer, pick(d, "arc that is asked first", 0, 1)
 	t := p.transfer(w, pick(d, "arc that pays", 0, 1))
 	if d.IntN(3) == 0 {
 		t.Ops[0].Min = new(int64)
 	}
+	secrets := lockAll(&t)
 	p.torn = append(p.torn, t)
 	for _, half := range []int{first, 1 - first, first}[:1+d.IntN(3)] {
-		last := anyOf(d, []*ring.Arc{nil, someArc(d, half)})
-		w.note("a part of the liars' transfer goes to arc %d, with a word for %v", half, last)
-		p.send(w, p.owner(), t, half, last)
+		word := anyOf(d, [][]wire.ID{nil, someOf(d, secrets)})
+		w.note("a part of the liars' transfer goes to arc %d, with the secrets %v", half, word)
+		p.send(w, p.owner(), t, half, word)
 		w.Run(anyOf(d, []time.Duration{0, 0, 3 * time.Second}))
 	}
 }
@@ -181,12 +182,12 @@ func (w *world) judgePerjuries() {
 		}
 	}
 	for _, t := range p.torn {
-		if !said(vote{t.Hash(), 0}).Yes() || !said(vote{t.Hash(), 1}).Yes() {
+		if !txn.IsFinalYes(&t, said(vote{t.Hash(), 0})) || !txn.IsFinalYes(&t, said(vote{t.Hash(), 1})) {
 			continue
 		}
 		for _, op := range t.Ops {
 			if balance, ok := p.read(w, op.Name); ok && balance != op.Amount {
-				w.fail(Torn, "both arcs said yes to an add of %d, which left %d", op.Amount, balance)
+				w.fail(Torn, "both arcs gave a final yes to an add of %d, which left %d", op.Amount, balance)
 			}
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -19,7 +18,7 @@ var Words = &Game{
 	Name: "words", found: foundShop, finish: finishWords, phrases: 4, lies: []time.Duration{3 * time.Second, time.Hour},
 	moves: []move{
 		{"rush", rush, 8}, {"forge words", forgeWords, 6}, {"propose a forged word", proposeForgery, 4}, {"withhold words", withholdWords, 2},
-		{"perjure", perjure, 6}, {"tear", tear, 4}, {"govern", govern, 1}, {"withhold", withhold, 1}, {"pass", passRound, 1},
+		{"hasten", hasten, 6}, {"perjure", perjure, 6}, {"tear", tear, 4}, {"govern", govern, 1}, {"withhold", withhold, 1}, {"pass", passRound, 1},
 	},
 }
 
@@ -69,31 +68,43 @@ func rush(w *world, d dice) {
 type forgery string
 
 const (
-	addedWord    forgery = "a word added"
-	movedWord    forgery = "a word for the other arc"
-	graftedWord  forgery = "another request's word"
+	guessedWord  forgery = "its locks for secrets"
+	graftedWord  forgery = "another request's secrets"
+	relockedWord forgery = "the liars' own locks"
 	strippedWord forgery = "its word taken off"
 	replayedWord forgery = "no change"
 )
 
 func someForgery(d dice) forgery {
-	return pick(d, "forgery", addedWord, addedWord, movedWord, graftedWord, graftedWord, strippedWord, replayedWord)
+	return pick(d, "forgery", guessedWord, guessedWord, relockedWord, graftedWord, graftedWord, strippedWord, replayedWord)
 }
 
-// of uses only signatures that have been overheard, of which word is one with a word, or nil.
-func (f forgery) of(entry wire.Entry, word *wire.Signed) wire.Entry {
-	signed, halves := &entry.Signed, ring.Arc{}.Halves()
-	switch {
-	case f == addedWord:
-		signed.Last = &wire.Arc{Arc: halves[0]}
-	case f == movedWord:
-		signed.Last = &wire.Arc{Arc: halves[1]}
-	case f == strippedWord:
-		signed.Last = nil
-	case f == graftedWord && word != nil:
-		signed.Last, signed.Signature, signed.Bodies = word.Last, word.Signature, txn.Bodies([]wire.Entry{entry})
+// of uses only what has been overheard, such as some secrets.
+func (f forgery) of(entry wire.Entry, secrets []wire.ID) wire.Entry {
+	signed := &entry.Signed
+	if f == replayedWord {
+		return entry
+	}
+	signed.Txns, signed.Words = slices.Clone(signed.Txns), nil
+	for i := 0; f != strippedWord && i < len(signed.Txns); i++ {
+		switch t := &signed.Txns[i]; f {
+		case guessedWord:
+			secrets = t.Hashlocks[min(len(t.Hashlocks), 1):]
+		case relockedWord:
+			secrets = lockAll(t)[1:]
+		}
+		signed.Words = append(signed.Words, wire.Word{Body: signed.Txns[i].Hash(), Secrets: secrets})
 	}
 	return entry
+}
+
+// lockAll gives an attempt hash locks, and returns their secrets.
+func lockAll(t *wire.Txn) (secrets []wire.ID) {
+	for i := range 1 + len(txn.Positions(t)) {
+		secrets = append(secrets, wire.ID{byte(i)})
+	}
+	t.Hashlocks = txn.Hashlocks(secrets)
+	return secrets
 }
 
 func (w *world) isHonestVote(entry *wire.Entry) bool {
@@ -103,15 +114,15 @@ func (w *world) isHonestVote(entry *wire.Entry) bool {
 // forgeWords has a liar hand a forgery of each of the honest app's votes to every peer, at once or much later.
 func forgeWords(w *world, d dice) {
 	how, after := someForgery(d), usually(d, "forged after", 0, rtt, 4*time.Second)
-	var word *wire.Signed
+	var word []wire.ID
 	w.forAWhile(d, reflex{react: func(m overheard) bool {
 		submit, ok := m.message.(*wire.Submit)
 		if !ok || w.Peer(m.from.ID()) != nil {
 			return true
 		}
 		for _, entry := range submit.Entries {
-			if entry.Signed.Last != nil {
-				word = &entry.Signed
+			if len(entry.Signed.Words) > 0 {
+				word = entry.Signed.Words[0].Secrets
 			}
 			if w.isHonestVote(&entry) {
 				forged := &wire.Submit{Position: submit.Position, Cohort: submit.Cohort, Entries: []wire.Entry{how.of(entry, word)}}
@@ -126,12 +137,12 @@ func forgeWords(w *world, d dice) {
 func proposeForgery(w *world, d dice) {
 	how := someForgery(d)
 	var votes []wire.Entry
-	var word *wire.Signed
+	var word []wire.ID
 	for _, submit := range heardOf[*wire.Submit](w) {
 		for _, entry := range submit.Entries {
 			if w.isHonestVote(&entry) {
-				if votes = append(votes, entry); entry.Signed.Last != nil {
-					word = &entry.Signed
+				if votes = append(votes, entry); len(entry.Signed.Words) > 0 {
+					word = entry.Signed.Words[0].Secrets
 				}
 			}
 		}
@@ -165,12 +176,42 @@ func (w *world) commitForged(forged []wire.Entry) {
 	}
 }
 
+// hasten has a liar carry each yes to the honest app's other arc, as a finisher would, while the app is too slow and takes it back.
+func hasten(w *world, d dice) {
+	step, after := pick(d, "step", wire.StepProbe, wire.StepResolve, wire.StepResolve), anyOf(d, []time.Duration{0, time.Second, 1500 * time.Millisecond})
+	requests, deaf := map[wire.Hash]wire.Txn{}, pick(d, "arc that the app does not hear", 0, 1)
+	w.forAWhile(d, reflex{react: func(m overheard) bool {
+		switch message := m.message.(type) {
+		case *wire.Submit:
+			for i := range message.Entries {
+				for _, t := range message.Entries[i].Signed.Txns {
+					if w.isHonestVote(&message.Entries[i]) {
+						requests[t.Hash()] = t
+					}
+				}
+			}
+		case *wire.Receipt:
+			for i := 0; w.Peer(m.to.ID()) == nil && i < len(message.Results); i++ {
+				result := &message.Results[i].Result
+				t, known := requests[result.Ticket.Body]
+				if !known {
+					return true
+				}
+				other := &wire.Submit{Position: result.Arc.Start ^ 1<<63, Entries: []wire.Entry{txn.Unsigned(step, t, txn.Evidence(message))}}
+				w.After(after, func() { w.send(w.liars[0], other, w.Peers...) })
+			}
+			return w.Peer(m.to.ID()) != nil || halfOf(message.Results[0].Result.Arc.Start) != deaf
+		}
+		return true
+	}}, "the app hears nothing from arc %d, and each vote goes to the other arc after %v, in step %d", deaf, after, step)
+}
+
 // withholdWords has the liars' peers ignore whatever brings a word.
 func withholdWords(w *world, _ dice) {
 	w.note("the liars ignore words")
 	w.reception = func(_ *simring.Peer, _ host.Sender, m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
-		return !ok || !slices.ContainsFunc(submit.Entries, func(e wire.Entry) bool { return e.Signed.Last != nil })
+		return !ok || !slices.ContainsFunc(submit.Entries, func(e wire.Entry) bool { return len(e.Signed.Words) > 0 })
 	}
 }
 

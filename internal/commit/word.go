@@ -1,0 +1,139 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A signer that may decide its own attempt takes it back when an arc falls silent, and so frees its keys in the others.
+// It cannot once it has given the last arc its word. So it gives that only to an arc that it has just heard from.
+
+// justNow is about a busy arc's time between blocks. A client that uses one all the time then never asks it for a sign of life.
+const justNow = 100 * time.Millisecond
+
+// drawSecrets gives the next attempt its hash locks. A large one has none, since a finisher would have to send it whole, twice.
+func (r *run) drawSecrets() {
+	r.secrets, r.txn.Hashlocks = nil, nil
+	first, last := r.post.cohortAt(r.positions[0]), r.positions[len(r.positions)-1]
+	if len(r.positions) == 1 || first != nil && first.Arc.Contains(last) || r.call.NeedsReceipt ||
+		!txn.MayDecide(r.grant, &r.txn) || parcel.Large(&r.txn) || sendingTime(&r.txn, len(r.positions)) > 0 {
+		return
+	}
+	for range 1 + len(r.positions) {
+		r.secrets = append(r.secrets, host.NewID(r.host))
+	}
+	r.txn.Hashlocks = txn.Hashlocks(r.secrets)
+}
+
+// mayVouch reports whether the sender's word would count, and it has not taken the attempt back.
+func (a *attempt) mayVouch() bool { return a.secrets != nil && txn.IsProvisional(&a.signed.Txns[0]) }
+
+// vouch gives the word for the positions that have a yes.
+func (a *attempt) vouch() []wire.Word {
+	a.vouched = true
+	word := wire.Word{Body: resultOf(&a.votes[0]).Ticket.Body}
+	for i, p := range a.positions {
+		if a.hasYes(p) {
+			word.Secrets = append(word.Secrets, a.secrets[1+i])
+		}
+	}
+	return []wire.Word{word}
+}
+
+func (a *attempt) hasYes(p ring.Position) bool {
+	return slices.ContainsFunc(a.votes, func(d courier.Delivery) bool { return resultOf(&d).Verdict.Yes() && resultOf(&d).Arc.Contains(p) })
+}
+
+// Confirmation is the results that prove a commit which rests on its signer's word. Any goroutine may read them once Done is closed.
+type Confirmation struct {
+	Done chan struct{}
+	// Proofs is nil if an arc did not answer its resolution in time.
+	Proofs []courier.Delivery
+}
+
+// confirm ends a resolution by words.
+func (r *resolution) confirm() {
+	if len(r.open) == 0 {
+		r.confirmation.Proofs = r.proofs
+	}
+	close(r.confirmation.Done)
+}
+
+// succeed lets the signer's word leave first. A program may exit on its answer, and the keys would then await the finishers.
+func (r *run) succeed(outcome Outcome, resolving *resolution) {
+	if resolving == nil || resolving.words == nil {
+		r.finish(outcome)
+		return
+	}
+	outcome.Confirmation = resolving.confirmation
+	r.timer.Stop()
+	r.timer = r.host.After(0, func() { r.finish(outcome) })
+}
+
+// takeBack asks an arc that has said yes to say no instead, and reports whether it could. If a finisher has
+// made that yes firm meanwhile, the attempt goes on as a finisher's does.
+func (a *attempt) takeBack() bool {
+	held := slices.IndexFunc(a.positions, a.hasYes)
+	if a.secrets == nil || a.vouched || held < 0 || a.unsuited != nil {
+		return false
+	}
+	a.stop()
+	a.retraction = []wire.Word{{Body: resultOf(&a.votes[0]).Ticket.Body, Secrets: a.secrets[:1]}}
+	a.secrets, a.first, a.signs, a.votes = nil, &a.positions[held], a.votes, nil
+	a.canvass.start(a.host, a.post, a, a.positions)
+	a.sent = true
+	return true
+}
+
+// isSign reports whether a result only shows that its arc has answered. That makes other arcs' yeses firm.
+func (a *attempt) isSign(verdict wire.Verdict) bool {
+	return a.sounding && verdict == wire.VerdictWait ||
+		a.secrets == nil && a.unsuited == nil && verdict.Yes() && !txn.IsFinalYes(&a.signed.Txns[0], verdict)
+}
+
+// takeBackIfStalled follows a silence. Each time it waits longer, so that a slow arc still gets to answer.
+func (r *run) takeBackIfStalled(silent []courier.Progress) {
+	a, troubled := r.attempt, func(p courier.Progress) bool { return r.health.troubled[p.Arc] }
+	if a == nil || !slices.ContainsFunc(silent, troubled) {
+		return
+	}
+	if r.host.Elapsed()-a.began >= 2*(a.firstVote+time.Duration(r.takenBack)*slowAfter) && a.takeBack() {
+		r.takenBack++
+		r.stopLifeCheck()
+	}
+}
+
+// awaitsLife reports whether an attempt's last arc has yet to show a new block. It asks for one, while the other arcs vote.
+func (r *run) awaitsLife(a *attempt, last target) bool {
+	lately := max(a.began-justNow, 0)
+	if slices.ContainsFunc(a.alive, last.arc.Overlaps) || r.health.heard[last.arc] > lately {
+		return false
+	}
+	since := r.date(CallNow(r.host)).counted.Add(-ageSlack)
+	if shown := r.post.ShownTime(last.at); shown.At > lately && shown.Time > since {
+		return false
+	}
+	if r.lifeCheck == nil {
+		check := r.survey(r.ping(), []ring.Position{last.at}, func() {
+			a.alive = append(a.alive, last.arc)
+			a.advance()
+		})
+		check.refused = nil
+		check.settleFor(since)
+	}
+	return true
+}
+
+func (r *run) stopLifeCheck() {
+	if r.lifeCheck != nil {
+		r.lifeCheck.stop()
+		r.lifeCheck = nil
+	}
+}

@@ -1,0 +1,3 @@
+# Taking an attempt back
+
+Figures follow.
