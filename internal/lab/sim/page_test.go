@@ -22,6 +22,17 @@ func TestAPageOpensADoorInTwoRoundTripsAndWaitsForNoPacket(t *testing.T) {
 	require.Equal(t, []time.Duration{240 * ms}, page.at)
 }
 
+// Real Chromium took 0, 12, 32, 73, 155 and 285 ms longer.
+func TestAPageHoldsEachDialBackTwiceAsLongAsTheLast(t *testing.T) {
+	w := sim.New(sim.Config{})
+	page := run(w.Add(sim.HostConfig{Page: true, Grant: &wire.Grant{Card: wire.Card{Role: wire.RoleApp, Key: wire.Key{1}}}}))
+	for _, name := range "abcdef" {
+		page.send(peer(w, string(name)).Addr(), 1)
+	}
+	w.Run(time.Second)
+	require.Equal(t, []time.Duration{240 * ms, 250 * ms, 270 * ms, 310 * ms, 390 * ms, 550 * ms}, page.at)
+}
+
 // guide answers every lookup alike.
 type guide struct {
 	host.Host
