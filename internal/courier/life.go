@@ -31,7 +31,7 @@ func (c *Courier) takeLife(from wire.Key, m *wire.Life) {
 		return e.settlesFor() == 0 || e.since >= m.Cert.Vote.RunTime() || e.asked&r.seatOf(from) == 0
 	})
 	if len(settled) > 0 {
-		r.takeShown(&m.Cert)
+		r.takeShown(&m.Cert, c.host.Elapsed())
 	}
 	for _, e := range settled {
 		if r.shown.Time > e.since {

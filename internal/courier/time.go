@@ -1,6 +1,8 @@
 package courier
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -21,7 +23,9 @@ type ShownTime struct {
 // ShownTime is that of the newest cohort known at a position.
 func (c *Courier) ShownTime(at ring.Position) ShownTime {
 	if cohort := c.directory.At(at); cohort != nil {
-		return c.routeTo(cohort).shown
+		r := c.routeTo(cohort)
+		r.checkOffered()
+		return r.shown
 	}
 	return ShownTime{}
 }
@@ -33,25 +37,30 @@ func (c *Courier) AskTime(at ring.Position, done func(Delivery)) *Errand {
 	return e
 }
 
+// offered is a certificate that has not been checked, since a client that only reads never needs it.
+type offered struct {
+	cert *wire.Cert
+	at   time.Duration
+}
+
 func (r *route) takeTime(m *wire.Located) {
 	r.shown.Asked = r.shown.Asked || m.Holds
-	if m.Time != nil {
-		r.takeShown(m.Time)
+	if r.courier.client && m.Time != nil && m.Time.Vote.RunTime() > r.shown.Time && m.Time.Msgsize() <= maxKeptBytes>>3 {
+		r.offered = append(r.offered[max(len(r.offered)+1-paths, 0):], offered{wire.Own(m.Time, m.Msgsize()), r.courier.host.Elapsed()})
 	}
 }
 
-func (r *route) takeShown(cert *wire.Cert) {
-	c := r.courier
-	later := cert.Vote.RunTime() > r.shown.Time
-	// It may be of another history, and must not take the place of what the client knows.
-	wanted := c.client && r.seen.Height == 0 && cert.Vote.Committed() > r.seen.Committed.Height
-	if !later && !wanted || r.cohort.CheckCert(c.trust, cert) != nil {
-		return
+// checkOffered begins with the latest, so that one check usually does.
+func (r *route) checkOffered() {
+	slices.SortStableFunc(r.offered, func(a, b offered) int { return cmp.Compare(b.cert.Vote.RunTime(), a.cert.Vote.RunTime()) })
+	for _, o := range r.offered {
+		r.takeShown(o.cert, o.at)
 	}
-	if wanted {
-		r.sawCommit(&cert.Vote)
-	}
-	if later {
-		r.shown.Time, r.shown.At = cert.Vote.RunTime(), c.host.Elapsed()
+	r.offered = nil
+}
+
+func (r *route) takeShown(cert *wire.Cert, at time.Duration) {
+	if cert.Vote.RunTime() > r.shown.Time && r.cohort.CheckCert(r.courier.trust, cert) == nil {
+		r.shown.Time, r.shown.At = cert.Vote.RunTime(), at
 	}
 }

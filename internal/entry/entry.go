@@ -190,11 +190,11 @@ func (e *Entry) sightAt(at ring.Position) (*lineage.Proved, *sight) {
 	return cohort, nil
 }
 
-// Hear takes an answer to a lookup, whose cohort has been proved. It reports whether an entry had asked for it.
-func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) (asked bool) {
+// Hear takes an answer to a lookup, whose cohort has been proved.
+func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) {
 	if newest := e.Directory.At(m.Position); newest == nil || newest.ID != cohort.ID || !m.Holds || !cohort.Has(from) ||
 		!slices.ContainsFunc(e.visits, func(v *visit) bool { return slices.Contains(v.asked, from) && v.lookup.Position == m.Position }) {
-		return false
+		return
 	}
 	s := &sight{term: m.Term, heardAt: e.Host.Elapsed(), askedAt: e.Host.Elapsed()}
 	if last, ok := e.sights.Get(cohort.ID); ok {
@@ -218,5 +218,4 @@ func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) (as
 			v.sighted(cohort, s)
 		}
 	}
-	return true
 }

@@ -7,7 +7,7 @@ const (
 	// MaxQuestions bounds the lookups in one handshake.
 	MaxQuestions = 4
 	// MaxAnswerBytes bounds their answers together. The page repeats those that were not answered.
-	MaxAnswerBytes = 16 << 10
+	MaxAnswerBytes = 32 << 10
 )
 
 // Guide is a Machine that can answer the lookup of a client which has no link yet.

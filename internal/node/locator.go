@@ -193,9 +193,8 @@ func (lc *locator) takeLocated(from host.Sender, located *wire.Located) {
 			if cohort.Has(lc.self) || len(lc.arcs.overlapping(cohort.Arc.Arc)) > 0 || lc.storage.keepsSpareIn(cohort.Arc.Arc) {
 				lc.takeHints(from, cohort, located.Hints)
 			}
-			if from.IsPeer() && lc.entry.Hear(from.ID, cohort, located) {
-				located = new(*located)
-				located.Time = nil // it has been checked once
+			if from.IsPeer() {
+				lc.entry.Hear(from.ID, cohort, located)
 			}
 			if located.Holds {
 				lc.storage.noteSuccessor(cohort.Cohort, from.ID, nil)

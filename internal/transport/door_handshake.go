@@ -39,6 +39,9 @@ func (l *Loop) shakeNoise(ctx context.Context, k *connection, dialled *host.Addr
 		return err
 	}
 	conn := &noiseConn{raw: k.raw}
+	if dialled != nil {
+		conn.answerBytes = host.MaxAnswerBytes
+	}
 	k.conn = conn
 	greeting := introduce(slices.Concat([]byte(mainProtocol+" "), l.config.Trust.Ring[:]), l.thisRun, l.config.Grant)
 	var answers [][]byte
@@ -123,6 +126,8 @@ type noiseConn struct {
 	send, receive *noise.CipherState
 	unread        []byte
 	questions     questions
+	// answerBytes is how much larger a record may be at the end that dialled.
+	answerBytes int
 }
 
 // writeRecord fills in the first two bytes.
@@ -138,7 +143,7 @@ func (c *noiseConn) readRecord() ([]byte, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint16(header[:]))
-	if size > maxCertificateBytes { // which is more than any sealed record
+	if size > maxCertificateBytes+c.answerBytes { // which is more than any sealed record
 		return nil, errLargeCard
 	}
 	record := make([]byte, size)
