@@ -50,6 +50,8 @@ type keyWatch struct {
 	pages                pageSize
 	// unhinted is whether it has found a change that no voter has mentioned since.
 	unhinted bool
+	// asleep is whether it waits for the client's rest to end.
+	asleep bool
 }
 
 // prompt is why a watch should read.
@@ -117,6 +119,7 @@ func (one *Watcher) Cancel() {
 
 func (w *keyWatch) end() {
 	delete(w.client.watching.keys, w.id)
+	w.client.rest.asleep = slices.DeleteFunc(w.client.rest.asleep, func(other *keyWatch) bool { return other == w })
 	w.alarm.Close()
 	w.expiry.Close()
 	if w.stopRead != nil {
@@ -156,6 +159,12 @@ func (w *keyWatch) schedule(doublings int) {
 
 // read asks for the contents at once after a hint, which saves a round trip, unless they are large and the last hint was in vain.
 func (w *keyWatch) read() {
+	if r := &w.client.rest; r.resting() {
+		if !w.asleep {
+			w.asleep, r.asleep = true, append(r.asleep, w)
+		}
+		return
+	}
 	why := w.due
 	if !w.isNews(why.height) {
 		why.height = 0
@@ -326,6 +335,7 @@ func (w *keyWatch) retry() {
 
 func (w *keyWatch) fail(err error) {
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeUnavailable {
+		w.client.restIfSilent(w.began)
 		w.retry()
 		return
 	}

@@ -99,6 +99,9 @@ func (l *lease) resend() {
 // send first fills vacancies. Once more voters have failed it than can be faulty, the rest are likely to be as full.
 func (l *lease) send() {
 	c, cohort := l.client, l.watches[0].cohort()
+	if c.rest.resting() {
+		return
+	}
 	for cohort != nil && cohort.ID == l.cohort && len(l.hinters) < leaseHinters && len(l.dismissed) <= cohort.Faults()+leaseHinters {
 		avoid := slices.Clone(l.dismissed)
 		for _, h := range l.hinters {
