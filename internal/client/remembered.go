@@ -39,10 +39,10 @@ func (a *App) AddRemembered(path string) error {
 // WithSeen gives a file's clients some remembered peers to begin at too.
 func WithSeen(a *App, peers []wire.Hint) { a.seen = peers }
 
-// seeds takes the file's peers and the remembered ones in turn, since either list may be stale. Each is shuffled,
+// seeds takes the remembered peers and the file's in turn, since either list may be stale. Each is shuffled,
 // so that no peer is everyone's first.
 func (a *App) seeds(random *rand.Rand) (all []wire.Hint) {
-	lists := [][]wire.Hint{slices.Clone(a.Peers), slices.DeleteFunc(slices.Clone(a.seen), func(h wire.Hint) bool { return slices.Contains(a.Peers, h) })}
+	lists := [][]wire.Hint{slices.DeleteFunc(slices.Clone(a.seen), func(h wire.Hint) bool { return slices.Contains(a.Peers, h) }), slices.Clone(a.Peers)}
 	for _, list := range lists {
 		random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 	}

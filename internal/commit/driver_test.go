@@ -130,7 +130,7 @@ func TestAnIdleClientPlacesNoIntentLateInAnOutage(t *testing.T) {
 type showingPost struct{ worldPost }
 
 func (p showingPost) ShownTime(at ring.Position) courier.ShownTime {
-	return courier.ShownTime{Asked: true, Time: p.arcAt(at).Time, At: p.now}
+	return courier.ShownTime{Time: p.arcAt(at).Time, At: p.now}
 }
 
 func TestAnOldBlockThatOneHolderShowsSparesNoProbe(t *testing.T) {

@@ -38,11 +38,11 @@ type machine struct {
 func (m *machine) ShownTime(at ring.Position) courier.ShownTime {
 	a, now := m.arcAt(at), wire.TimeOf(m.Now())
 	if m.shown == nil || len(a.times) == 0 || m.cohortAt(at) == nil {
-		return courier.ShownTime{Asked: true}
+		return courier.ShownTime{}
 	}
-	if !m.shown[a].Asked {
-		best := slices.MinFunc(a.times, func(x, y wire.Time) int { return cmp.Compare(max(x-now, now-x), max(y-now, now-y)) })
-		m.shown[a] = courier.ShownTime{Time: best, At: m.Elapsed(), Asked: true}
+	best := slices.MinFunc(a.times, func(x, y wire.Time) int { return cmp.Compare(max(x-now, now-x), max(y-now, now-y)) })
+	if best > m.shown[a].Time {
+		m.shown[a] = courier.ShownTime{Time: best, At: m.Elapsed()}
 	}
 	return m.shown[a]
 }
@@ -62,6 +62,8 @@ func (e *machineErrand) Cancel() {
 }
 
 func (*machineErrand) OnWelcome(func()) {}
+
+func (*machineErrand) SettleFor(wire.Time) {}
 
 func (e *machineErrand) Progress() courier.Progress { return courier.Progress{Sent: e.sent} }
 

@@ -198,11 +198,7 @@ func (w *world) newDriver() *Driver {
 	return newDriver(w, w.newPost(true), w.Trust, w.Signer, &w.Grant)
 }
 
-func (worldPost) ShownTime(ring.Position) courier.ShownTime { return courier.ShownTime{Asked: true} }
-
-func (p worldPost) askTime(at ring.Position, done func(courier.Delivery)) errand {
-	return p.locate(at, done)
-}
+func (worldPost) ShownTime(ring.Position) courier.ShownTime { return courier.ShownTime{} }
 
 func (p worldPost) cohortAt(at ring.Position) *lineage.Proved { return p.known.At(at) }
 

@@ -46,13 +46,3 @@ func (c *Courier) forgetRecalled(m *wire.Located, proved *lineage.Proved, from w
 		c.directory.Add(proved)
 	}
 }
-
-// recalledHolders are where a client's lookup begins, if it remembers the arc from an earlier run.
-func (l *lookup) recalledHolders() []wire.Hint {
-	d := l.courier.directory
-	if cohort := d.At(l.at); l.round > 0 || cohort == nil || !d.Recalled(cohort.ID) {
-		return nil
-	}
-	holders := d.Holders(l.at)
-	return holders[:min(len(holders), paths-1)]
-}

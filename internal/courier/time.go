@@ -5,19 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// ShownTime is a time that a cohort has certified, and that came with its proof. A liar may show an old one,
+// ShownTime is a time that a cohort has certified, and some peer has shown. A liar may show an old one,
 // so it is only a lower bound. It shows no era.
 type ShownTime struct {
 	// Time is 0 if there is none. At is the host's Elapsed when it came.
 	Time wire.Time
 	At   time.Duration
-	// Asked is whether a holder has had its chance to show one.
-	Asked bool
 }
 
 // ShownTime is that of the newest cohort known at a position.
@@ -30,13 +27,6 @@ func (c *Courier) ShownTime(at ring.Position) ShownTime {
 	return ShownTime{}
 }
 
-// AskTime has a holder show its time, and calls done then, or after one round trip's wait.
-func (c *Courier) AskTime(at ring.Position, done func(Delivery)) *Errand {
-	e := c.Locate(at, true, done)
-	c.host.After(c.patience(kindLocate, host.Pace{}), func() { e.finish(Delivery{}) })
-	return e
-}
-
 // offered is a certificate that has not been checked, since a client that only reads never needs it.
 type offered struct {
 	cert *wire.Cert
@@ -44,7 +34,6 @@ type offered struct {
 }
 
 func (r *route) takeTime(m *wire.Located) {
-	r.shown.Asked = r.shown.Asked || m.Holds
 	if r.courier.client && m.Time != nil && m.Time.Vote.RunTime() > r.shown.Time && m.Time.Msgsize() <= maxKeptBytes>>3 {
 		r.offered = append(r.offered[max(len(r.offered)+1-paths, 0):], offered{wire.Own(m.Time, m.Msgsize()), r.courier.host.Elapsed()})
 	}

@@ -134,7 +134,7 @@ func (e *Entry) Guide(from host.Sender, m *wire.Locate, answer func(m wire.Messa
 		answer(e.directions(m.Position), true)
 	case from.IsPeer() || m.Lot == 0 && (cohort == nil || m.Read == nil):
 		answer(e.Peer.Answer(from, m), true)
-	case e.admits(from.Grant, visitBytes):
+	case e.admits(from.Grant, visitBytes, m.Spare):
 		e.begin(from, m, answer).proceed()
 	case m.Lot != 0:
 		answer(e.directions(m.Position), true)

@@ -26,7 +26,7 @@ func (e *Entry) serve(entry host.Addr, m *wire.SignedRead) {
 	now := wire.TimeOf(e.Host.Now())
 	if coordinator != e.Card.Key || m.Read.Made < now.Add(-readLife) || m.Read.Made > now.Add(readLife) ||
 		m.Grant == nil || m.Grant.Card.Role != wire.RoleApp || e.Trust.CheckGrant(m.Grant, now) != nil ||
-		!e.Trust.Verify(identity.ReadClaim(e.Trust, m.Grant.Holder(), m)) || !e.admits(m.Grant, answerBytes/2) {
+		!e.Trust.Verify(identity.ReadClaim(e.Trust, m.Grant.Holder(), m)) || !e.admits(m.Grant, answerBytes/2, false) {
 		e.reply(entry, declining(m.Read.Query.Hash()))
 		return
 	}

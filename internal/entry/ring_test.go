@@ -206,3 +206,18 @@ func TestLiarsCannotSpoilTheTable(t *testing.T) {
 		require.Equal(t, "v", string(found.Value))
 	}
 }
+
+func TestAWriteToAnArcThatItsClientLastUsedLongAgoTakesOneRoundTripMore(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19)})
+	require.NoError(t, err)
+	r.Run(5 * time.Second)
+	app := r.NewApp("shop")
+	require.NoError(t, app.Put("k", "v"))
+	r.Run(20 * time.Minute)
+	require.NoError(t, r.NewApp("club").Put("k", "the arc is in use"))
+	call := app.Go(client.Txn{Ops: []client.Op{put}})
+	_, err = call.Wait()
+	require.NoError(t, err)
+	require.Less(t, call.Took, 9*roundTrip/2)
+}

@@ -23,23 +23,25 @@ type locateFields struct {
 	LacksAnchor bool
 	// Lot, unless it is 0, asks a peer that lacks the arc to answer as an entry. It picks the holder which that asks.
 	Lot uint16
+	// Spare marks all but the first of the entries that are asked at once.
+	Spare bool
 	// Since asks an entry for the certificate of a later block, if the arc has one.
 	Since Time
 	// Read, which may be nil, is for an entry or a holder to pass on.
 	Read *SignedRead
 }
 
-const locateFieldCount = 8
+const locateFieldCount = 9
 
-// MarshalMsg leaves out the last five fields while they are empty.
+// MarshalMsg leaves out the last six fields while they are empty.
 func (l *Locate) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*locateFields)(l), l.Wants == WantsLineage, !l.LacksAnchor, l.Lot == 0, l.Since == 0, l.Read == nil)
+	return appendOptional(buf, (*locateFields)(l), l.Wants == WantsLineage, !l.LacksAnchor, l.Lot == 0, !l.Spare, l.Since == 0, l.Read == nil)
 }
 
 // UnmarshalMsg also reads the Locate of a client that is too old, so that it can be refused in words.
 func (l *Locate) UnmarshalMsg(data []byte) ([]byte, error) {
 	*l = Locate{}
-	return parseFields(data, (*locateFields)(l), locateFieldCount-5, locateFieldCount)
+	return parseFields(data, (*locateFields)(l), locateFieldCount-6, locateFieldCount)
 }
 
 // Msgsize bounds the encoded size.

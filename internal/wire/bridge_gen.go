@@ -361,8 +361,8 @@ func (z Wants) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *locateFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Serial)
 	o, err = z.Known.MarshalMsg(o)
@@ -373,6 +373,7 @@ func (z *locateFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Wants))
 	o = msgp.AppendBool(o, z.LacksAnchor)
 	o = msgp.AppendUint16(o, z.Lot)
+	o = msgp.AppendBool(o, z.Spare)
 	o, err = z.Since.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
@@ -455,6 +456,14 @@ func (z *locateFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spare, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Since.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Since")
@@ -496,7 +505,7 @@ func (z *locateFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *locateFields) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Known.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint16Size + z.Since.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Known.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint16Size + msgp.BoolSize + z.Since.Msgsize()
 	if z.Read == nil {
 		s += msgp.NilSize
 	} else {
