@@ -74,9 +74,7 @@ func (w *world) fillApart(count, size int) (values []kv.Change) {
 func TestVotersVouchForValuesByTheirHeadsAndAnAuditReadsThem(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
 	values := w.fillApart(1000, 5000)
-	k, done := w.addPeer(true).start()
-	require.True(t, w.run(time.Second, func() bool { return k.parts == wholeParts }))
-	require.True(t, w.run(time.Second, done))
+	w.addPeer(true).mustCopy(2 * time.Second)
 	w.wait(2 * leaseTime)
 
 	audit := func(p *peer) (verdict Verdict) {
@@ -100,4 +98,16 @@ func TestVotersVouchForValuesByTheirHeadsAndAnAuditReadsThem(t *testing.T) {
 
 	w.peers[0].dead = true
 	w.addPeer(true).mustCopy(time.Minute) // whoever serves it
+}
+
+func TestHoldersReadOnlyTheValuesThatAReturningPeerLacks(t *testing.T) {
+	w := newWorld(t, 1, 4, 4)
+	w.fillApart(2000, 5000)
+	p := w.addPeer(true)
+	p.Memory = w.states[1].Clone()
+	w.fillApart(40, 5000)
+	p.mustCopy(2 * time.Second)
+	for _, holder := range w.peers[:4] {
+		require.Less(t, holder.scanned, 2000*5000/10)
+	}
 }

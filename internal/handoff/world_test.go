@@ -267,6 +267,12 @@ func (s countedSnapshot) Scan(within kv.Range, visit func(key, value []byte) boo
 	})
 }
 
+func (s countedSnapshot) Get(key []byte) []byte {
+	value := s.Reader.Get(key)
+	s.p.scanned += len(value)
+	return value
+}
+
 // Aside takes as long as the peer's disk does.
 func (s countedSnapshot) Aside(read, done func()) {
 	before := s.p.scanned
