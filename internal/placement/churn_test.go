@@ -274,6 +274,13 @@ func TestVotersDeposeACoordinatorThatKeepsAPeerOut(t *testing.T) {
 	require.GreaterOrEqual(t, r.arcs[0].Seat(p.ID), 0)
 }
 
+func TestRequestIDsSplitNoArc(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	r.arcs[0].bytes, r.arcs[0].lowerBytes, r.arcs[0].idBytes = 3<<30, 1<<30, 3<<29
+	r.Run(time.Minute)
+	require.Len(t, r.arcs, 1)
+}
+
 func TestLargeArcSplits(t *testing.T) {
 	r := newRing(t, 1, 30, 0)
 	r.arcs[0].bytes = 3 << 30

@@ -221,6 +221,7 @@ func (h testHoldings) Shed(uint64)          {}
 type testArc struct {
 	*lineage.Proved
 	term, bytes, lowerBytes uint64
+	idBytes                 uint64
 	complaints              []wire.Key
 	// uncounted holds until the coordinator takes a census.
 	uncounted bool
@@ -243,7 +244,7 @@ func (s testSeat) Base() wire.Base {
 	return wire.Base{Cohort: s.arc.ID, Height: 1000, Time: 1_000_000, Tally: wire.Tally{Bytes: s.arc.bytes}}
 }
 
-func (s testSeat) Passing() uint64 { return 0 }
+func (s testSeat) Passing() uint64 { return s.arc.idBytes }
 
 func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, !s.arc.uncounted
