@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -40,6 +41,7 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 		c.waits.note(&m.Cert.Vote, &m.Results[x.item].Result, c.host.Elapsed())
 	}
 	r := c.routeTo(cohort)
+	from = r.origin(from, len(matches))
 	r.sawCommit(&m.Cert.Vote)
 	r.certified(m.Cert.Vote.Round.Term)
 	r.flows[kindSubmit].provedBy(r.seatOf(from), r.leader())
@@ -51,12 +53,14 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 
 func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 	cohort, matches := c.match(proofMessage{from, m.Vote.Cohort, m}, len(m.Answers), func(i int) (wire.Hash, kind, wire.Step) {
-		return m.Answers[i].Answer.Query, kindRead, 0
+		return m.Answers[i].Asked(), kindRead, 0
 	})
+	matches = slices.DeleteFunc(matches, func(x match) bool { return !standsFor(&m.Answers[x.item], x.errand.query) })
 	if len(matches) == 0 || cohort.CheckAnswers(c.trust, m) != nil {
 		return
 	}
 	r := c.routeTo(cohort)
+	from = r.origin(from, len(matches))
 	r.servedBy(from)
 	for _, x := range matches {
 		r.sawAnswer(x.errand.query, &m.Answers[x.item].Answer, &m.Vote)
@@ -67,6 +71,16 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 		d.Answer = &m.Answers[i].Answer
 		return d
 	})
+}
+
+// standsFor reports whether a shared answer is to the same query as a reader's own, under a nonce that was made from that.
+func standsFor(p *wire.ProvenAnswer, own *wire.Query) bool {
+	s, shared := p.Shared, *own
+	if s == nil {
+		return true
+	}
+	shared.Nonce = wire.SharedNonce(s.Root)
+	return merkle.Proves(s.Root, s.Count, s.Query, s.Index, s.Path) && shared.Hash() == p.Answer.Query
 }
 
 // match finds the errands that a message's cohort has the right to end, before any signature is

@@ -1,6 +1,7 @@
 package courier_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -200,5 +202,38 @@ func TestAResultThatNamesAnotherArcIsNeverDelivered(t *testing.T) {
 			w.Run(3 * time.Second)
 			require.Zero(t, write.calls)
 		})
+	}
+}
+
+func TestASharedAnswerCountsOnlyIfItsNonceCameFromTheReadersQuery(t *testing.T) {
+	for name, lie := range map[string]func(leaves []wire.Hash, asked *wire.Query){
+		"none":             func([]wire.Hash, *wire.Query) {},
+		"an earlier tree":  func(leaves []wire.Hash, _ *wire.Query) { leaves[1] = wire.Hash{2} },
+		"an earlier nonce": func(_ []wire.Hash, asked *wire.Query) { asked.Nonce = wire.ID{1} },
+		"another key":      func(_ []wire.Hash, asked *wire.Query) { asked.Ops = []wire.Op{{Kind: wire.OpGet, Item: 1}} },
+	} {
+		w := warmWorld(t)
+		c := w.At(low)
+		for _, p := range c.Peers {
+			p.Script = func(m wire.Message) bool {
+				read, ok := m.(*wire.Read)
+				if !ok {
+					return false
+				}
+				own, asked := read.Queries[0].Hash(), read.Queries[0]
+				leaves := []wire.Hash{{1}, own}
+				asked.Nonce = wire.ID{}
+				lie(leaves, &asked)
+				tree := merkle.New(leaves)
+				asked.Nonce = cmp.Or(asked.Nonce, wire.SharedNonce(tree.Root()))
+				answers := c.Answers(&wire.Read{Queries: []wire.Query{asked}})
+				answers.Answers[0].Shared = &wire.Shared{Query: own, Root: tree.Root(), Index: 1, Count: 2, Path: tree.Path(1)}
+				p.Say(answers)
+				return true
+			}
+		}
+		read := w.read(low)
+		w.Run(3 * time.Second)
+		require.Equal(t, name == "none", read.calls == 1, name)
 	}
 }

@@ -44,7 +44,7 @@ func (e *Entry) reply(entry host.Addr, m wire.Message) {
 }
 
 // Returning is the Host for a peer's replicas. It sends to an entry what is meant for that one's clients.
-func (e *Entry) Returning() host.Host { return returning{e.Host, e} }
+func (e *Entry) Returning(others host.Host) host.Host { return returning{others, e} }
 
 type returning struct {
 	host.Host
@@ -65,7 +65,7 @@ func (r returning) Send(to host.Addr, m wire.Message) {
 			return
 		}
 		for i := range m.Answers {
-			refusal.Requests = append(refusal.Requests, m.Answers[i].Answer.Query)
+			refusal.Requests = append(refusal.Requests, m.Answers[i].Asked())
 		}
 	case *wire.Coming:
 		refusal.Requests = []wire.Hash{m.Query}

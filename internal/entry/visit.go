@@ -163,7 +163,7 @@ func (e *Entry) bringBack(from wire.Key, m wire.Message) {
 		}
 		switch m := m.(type) {
 		case *wire.Answers:
-			if i := slices.IndexFunc(m.Answers, func(a wire.ProvenAnswer) bool { return a.Answer.Query == v.query }); i >= 0 {
+			if i := slices.IndexFunc(m.Answers, func(a wire.ProvenAnswer) bool { return a.Asked() == v.query }); i >= 0 {
 				if v.reply = (&wire.Answers{Vote: m.Vote, Quorum: m.Quorum, Answers: m.Answers[i : i+1]}); v.reply.Msgsize() > answerBytes {
 					v.reply = declining(v.query)
 				}

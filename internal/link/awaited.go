@@ -18,7 +18,7 @@ func AwaitedIn(to host.Addr, m wire.Message, bytes int) (requests Awaited) {
 	switch reply := m.(type) {
 	case *wire.Answers:
 		for i := range reply.Answers {
-			requests = append(requests, reply.Answers[i].Answer.Query)
+			requests = append(requests, reply.Answers[i].Asked())
 		}
 	case *wire.Receipt:
 		for i := range reply.Results {

@@ -34,8 +34,12 @@ func (h *held) add(read *waitingRead) {
 	} else if read.intentAt == 0 {
 		h.count[read.query.App]++
 	}
-	h.byApp[read.query.App] += read.bytes
-	h.all += read.bytes
+	h.charge(read.query.App, read.bytes+readerBytes*read.herd.others())
+}
+
+func (h *held) charge(app wire.ID, bytes int) {
+	h.byApp[app] += bytes
+	h.all += bytes
 }
 
 func (h *held) recount(waiting []waitingRead) {

@@ -9,9 +9,13 @@ import (
 )
 
 // asCarrier mistreats the shards that it is given to carry. Meanwhile it withholds its ballots, so that the arc needs every
-// voter that it holds up, and says that it lacks all shards, which blames the other carriers.
+// voter that it holds up, and says that it lacks all shards, which blames the other carriers. It takes clients' replies, and keeps them.
 func asCarrier(mistreat func(l *Liar, to host.Addr, m *wire.Shard) wire.Message) behaviour {
-	return behaviour{say: func(l *Liar, to host.Addr, m wire.Message) wire.Message {
+	keepsReplies := func(_ *Liar, _ host.Sender, m wire.Message) bool {
+		_, replies := m.(*wire.Replies)
+		return !replies
+	}
+	return behaviour{hear: keepsReplies, say: func(l *Liar, to host.Addr, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Ballot:
 			if l.Elapsed() < l.helpsUntil {

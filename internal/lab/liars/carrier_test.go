@@ -3,6 +3,7 @@ package liars_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,4 +106,45 @@ func TestReplayedProposalsKeepNoDeadCoordinatorInItsRole(t *testing.T) {
 		return w.round()
 	}
 	require.Less(t, failover(true), failover(false)+briskWrite)
+}
+
+// Sixty devices read one record 600 times a second, which is more than any one uplink could answer.
+func TestLyingCarriersOfRepliesCostLessThanHavingNone(t *testing.T) {
+	t.Parallel()
+	// It gives the reads that failed or were slow: in all, and in the last quarter.
+	run := func(behaviour string, carriers bool) (late, lastly int) {
+		w := newWorld(t, simring.Config{
+			World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
+		})
+		w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+			_, offer := m.(*wire.CarrierOffer)
+			return carriers || !offer
+		})
+		require.NoError(t, w.writer.Put("record", strings.Repeat("v", 1000)))
+		w.corrupt(behaviour, slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool { return p == w.Coordinator(0) })[:faults])
+		var devices []*simring.App
+		for range 60 {
+			devices = append(devices, w.Connect(w.writer.File, sim.HostConfig{}))
+		}
+		var calls []*simring.Call
+		for i := range 9000 {
+			calls = append(calls, devices[i%len(devices)].Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "record"}}}))
+			w.Run(time.Second / 600)
+		}
+		for i, call := range calls {
+			if _, err := call.Wait(); err != nil || call.Took > 2*briskWrite {
+				if late++; i >= len(calls)*3/4 {
+					lastly++
+				}
+			}
+		}
+		t.Logf("%q, with carriers %v: %d late, and %d in the last quarter", behaviour, carriers, late, lastly)
+		return late, lastly
+	}
+	withNone, _ := run("", false)
+	for _, behaviour := range []string{"", "swallow"} {
+		late, lastly := run(behaviour, true)
+		require.Less(t, late, withNone, behaviour)
+		require.Zero(t, lastly, behaviour)
+	}
 }

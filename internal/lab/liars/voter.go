@@ -133,8 +133,12 @@ func answerStale(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 		return m
 	}
 	return changed(l.answers, func(old *wire.Answers) {
-		if old.Answers = slices.Clone(old.Answers); l.Rand().IntN(2) == 0 {
-			old.Answers[0].Answer.Query = answers.Answers[0].Answer.Query
+		old.Answers = slices.Clone(old.Answers)
+		switch asked := answers.Answers[0].Asked(); l.Rand().IntN(3) {
+		case 0:
+			old.Answers[0].Answer.Query = asked
+		case 1:
+			old.Answers[0].Shared = &wire.Shared{Query: asked, Root: asked, Count: 1}
 		}
 	})
 }

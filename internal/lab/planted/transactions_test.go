@@ -136,6 +136,8 @@ func TestCouriersNeedEveryRule(t *testing.T) {
 	expectCaught(t, "courier", []removal{
 		{"a receipt is checked", "courier/proof.go", "cohort.CheckReceipt(c.trust, m) != nil", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
 		{"answers are checked", "courier/proof.go", "cohort.CheckAnswers(c.trust, m) != nil", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
+		{"a shared nonce covers the query", "courier/proof.go", "merkle.Proves(s.Root, s.Count, s.Query, s.Index, s.Path)", alwaysTrue, "TestASharedAnswerCountsOnlyIfItsNonceCameFromTheReadersQuery"},
+		{"a shared answer is to that query", "courier/proof.go", "shared.Hash() == p.Answer.Query", alwaysTrue, "TestASharedAnswerCountsOnlyIfItsNonceCameFromTheReadersQuery"},
 		{"the cohort holds the position", "courier/proof.go", "!cohort.Arc.Contains(at)", alwaysFalse, "TestAnotherArcsCohortProvesNothing"},
 		{"no later cohort is known", "courier/proof.go", "newest.Outranks(cohort.Cohort)", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
 		{"a receipt's results were signed", "lineage/quorum.go", "merkle.Proves(commit.Results, commit.ResultCount, p.Result.Hash(), p.Index, p.Path)", alwaysTrue, "TestForgedProofsAreNeverDelivered"},
