@@ -9,11 +9,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestAWatchBehindADeadLineRestsAndHasNewsSoonAfterItReturns(t *testing.T) {
 	t.Parallel()
-	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(20)})
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(20), Settings: wire.DefaultSettings})
 	require.NoError(t, err)
 	r.Run(5 * time.Second)
 	office, phone, last := r.NewApp("shop"), r.NewApp("shop"), int64(-1)

@@ -158,17 +158,18 @@ func (e *Entry) directions(at ring.Position) *wire.Located {
 	return &wire.Located{Position: at, Hints: slices.Concat(holders, e.Peer.Hops(at)), Named: uint8(len(holders))}
 }
 
-// holders is the best guess at an arc's coordinator, and then at others that hold it.
+// holders is the best guess at an arc's coordinator, and then at other voters. A standby's certificate may be old.
 func (e *Entry) holders(at ring.Position) (hints []wire.Hint) {
-	if cohort, coordinator := e.Peer.Served(at); cohort != nil {
-		for _, member := range cohort.Members() {
-			if hint := e.hintFor(member.ID); hint.Addr != "" && (member.Public || cohort.MayCoordinate(member.ID)) {
+	cohort, coordinator := e.Peer.Served(at)
+	if cohort != nil {
+		for _, id := range cohort.Coordinators() {
+			if hint := e.hintFor(id); hint.Addr != "" {
 				hints = append(hints, hint)
 			}
 		}
 		hints = lineage.First(hints, coordinator)
-	} else if _, s := e.sightAt(at); s != nil {
-		hints = slices.Clone(s.holders)
+	} else if known, s := e.sightAt(at); s != nil {
+		hints = slices.DeleteFunc(slices.Clone(s.holders), func(h wire.Hint) bool { return !known.MayCoordinate(h.ID) })
 	} else if hints = e.gossip.table.holders(at); hints == nil {
 		hints = e.Directory.Holders(at)
 	}

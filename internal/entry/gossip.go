@@ -15,9 +15,10 @@ import (
 
 const (
 	partners = 3
-	// It asks one partner every askGap, or every fillGap while the last brought a sixteenth of the table.
+	// It asks one partner every askGap. In a new ring a post must pass many peers, so the first fillTurns take fillGap.
 	askGap    = 5 * time.Second
 	fillGap   = time.Second
+	fillTurns = 30
 	pagePosts = 64
 	// maxMisses is how many questions a partner may leave unanswered.
 	maxMisses = 2
@@ -40,7 +41,6 @@ type gossip struct {
 	own      *wire.SignedPost
 	partners [partners]partner
 	turn     int
-	alarm    *host.Alarm
 }
 
 func (g *gossip) now() wire.Time { return wire.TimeOf(g.Host.Now()) }
@@ -48,20 +48,22 @@ func (g *gossip) now() wire.Time { return wire.TimeOf(g.Host.Now()) }
 func (g *gossip) start(config *Config) {
 	// Marks begin at the time, so that a restart's pass the last run's.
 	*g = gossip{Config: config, table: table{trust: config.Trust, mark: uint64(config.Host.Now().UnixMicro())}}
-	g.alarm = host.NewAlarm(g.Host, g.tick)
-	g.alarm.Within(fillGap + time.Duration(g.Host.Rand().Int64N(int64(askGap))))
+	g.Host.After(fillGap+time.Duration(g.Host.Rand().Int64N(int64(askGap))), g.tick)
 }
 
 func (g *gossip) tick() {
 	if !g.Peer.Open() {
 		g.table.rows, g.own, g.partners = nil, nil, [partners]partner{}
-		g.alarm.Within(6 * askGap)
+		g.Host.After(6*askGap, g.tick)
 		return
 	}
-	g.alarm.Within(askGap)
+	if g.turn++; g.turn < fillTurns {
+		g.Host.After(fillGap, g.tick)
+	} else {
+		g.Host.After(askGap, g.tick)
+	}
 	g.table.dropExpired(g.now())
 	g.post()
-	g.turn++
 	p := &g.partners[g.turn%partners]
 	if p.Addr == "" || p.misses >= maxMisses {
 		*p = partner{Hint: g.drawPartner()}
@@ -97,7 +99,8 @@ func (g *gossip) post() {
 	if g.own != nil {
 		last := &g.own.Post
 		same := last.Addr == post.Addr && slices.Equal(last.Leads, post.Leads)
-		if post.Made < last.Made.Add(postGap) || same && (post.Leads == nil || post.Made < last.Made.Add(renewEvery)) {
+		within := func(gap time.Duration) bool { return last.Made <= post.Made && post.Made < last.Made.Add(gap) } // its clock may go back
+		if within(postGap) || same && (post.Leads == nil || within(renewEvery)) {
 			return
 		}
 	}
@@ -105,15 +108,15 @@ func (g *gossip) post() {
 	g.table.take(g.own, post.Made)
 }
 
-// postsFor reports whether this peer is among the live public members that are nearest the arc's centre.
+// postsFor reports whether this peer is among the live public voters that are nearest the arc's centre.
 func (g *gossip) postsFor(cohort *lineage.Cohort) bool {
 	nearer := 0
-	for _, member := range cohort.Members() {
+	for _, member := range cohort.Voters {
 		if member.Public && cohort.Arc.Centre().Compare(member.Position, g.position) < 0 && !g.Overlay.Down(member.ID) {
 			nearer++
 		}
 	}
-	return nearer < posters
+	return nearer < posters && cohort.Seat(g.Card.Key) >= 0
 }
 
 func (g *gossip) ask(p *partner) {
@@ -142,14 +145,11 @@ func (g *gossip) takePage(from wire.Key, m *wire.Posts) {
 	if i < 0 || m.Mark == 0 {
 		return
 	}
-	p, before, bytes := &g.partners[i], g.table.mark, m.Msgsize()
+	p, bytes := &g.partners[i], m.Msgsize()
 	forged := func(s *wire.SignedPost) bool { return s == nil || !g.table.take(wire.Own(s, bytes), g.now()) }
 	if p.pages++; len(m.Posts) > pagePosts || p.pages > maxPages || slices.ContainsFunc(m.Posts, forged) {
 		*p = partner{}
 		return
-	}
-	if 16*int(g.table.mark-before) > min(len(g.table.rows), 16*pagePosts/2) {
-		g.alarm.Within(fillGap)
 	}
 	if p.mark, p.misses, p.given = m.Mark, 0, p.offered; m.More {
 		g.ask(p)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -23,7 +24,7 @@ const roundTrip = 80 * time.Millisecond
 
 var page = sim.HostConfig{Page: true, BlocksUDP: true}
 
-// world has two arcs at the default settings, a key that has just been written, and an app file whose seeds lack its arc.
+// world has a few arcs at the default settings, a key that has just been written, and an app file whose seeds lack its arc.
 type world struct {
 	*simring.Ring
 	t      *testing.T
@@ -34,7 +35,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128)})
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Settings: wire.DefaultSettings})
 	require.NoError(t, err)
 	r.Run(50 * time.Second)
 	w := &world{Ring: r, t: t, office: r.NewApp("shop")}
@@ -209,7 +210,7 @@ func TestLiarsCannotSpoilTheTable(t *testing.T) {
 
 func TestAWriteToAnArcThatItsClientLastUsedLongAgoTakesOneRoundTripMore(t *testing.T) {
 	t.Parallel()
-	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19)})
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Settings: wire.DefaultSettings})
 	require.NoError(t, err)
 	r.Run(5 * time.Second)
 	app := r.NewApp("shop")
@@ -220,4 +221,47 @@ func TestAWriteToAnArcThatItsClientLastUsedLongAgoTakesOneRoundTripMore(t *testi
 	_, err = call.Wait()
 	require.NoError(t, err)
 	require.Less(t, call.Took, 9*roundTrip/2)
+}
+
+func TestTheTableKeepsOneGenuinePostForEachSignerAndFewInACell(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(24), Settings: wire.DefaultSettings})
+	require.NoError(t, err)
+	r.Run(30 * time.Second)
+	entry, teller, byCentre := r.Peers[0], r.Peers[1], slices.Clone(r.Peers)
+	slices.SortFunc(byCentre, func(a, b *simring.Peer) int {
+		return ring.Arc{}.Centre().Compare(identity.Position(&a.Card), identity.Position(&b.Card))
+	})
+	post := func(of, signer *simring.Peer, addr string, ahead time.Duration) *wire.SignedPost {
+		p := wire.Post{Card: of.Card, Addr: addr, Made: wire.TimeOf(of.Process().Now().Add(ahead)), Leads: []wire.Lead{{}}}
+		return &wire.SignedPost{Post: p, Signature: signer.Signer.Sign(of.Trust.Digest("post", &p))}
+	}
+	var table map[wire.Key]string
+	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		if page, is := m.(*wire.Posts); is && from == entry.Host && to == teller.Host && len(page.Posts) > len(table) {
+			for _, s := range page.Posts {
+				table[s.Post.Card.Key] = s.Post.Addr
+			}
+		}
+		return true
+	})
+	offer := func(s *wire.SignedPost) (kept bool) {
+		table = map[wire.Key]string{}
+		teller.Process().Send(entry.Addr(), &wire.PostsAsk{Own: s})
+		r.Run(3 * roundTrip)
+		return table[s.Post.Card.Key] == s.Post.Addr
+	}
+	near := byCentre[0]
+	require.False(t, offer(post(near, teller, "forged", 0)))
+	require.False(t, offer(post(near, near, "from the future", time.Hour)))
+	require.False(t, offer(post(near, near, "replayed", -time.Hour)))
+	require.True(t, offer(post(near, near, "moved", 0)))
+	require.False(t, offer(post(near, near, "too soon", 0)))
+	require.False(t, offer(post(byCentre[3], byCentre[3], "expired", -4*time.Hour)))
+	for _, p := range slices.Backward(byCentre[3:]) {
+		require.True(t, offer(post(p, p, "nearer than the last", 0)))
+		require.LessOrEqual(t, len(table), 5)
+	}
+	require.False(t, offer(post(byCentre[5], byCentre[5], "too far", time.Minute)))
+	require.Equal(t, "moved", table[near.ID()])
 }

@@ -10,13 +10,13 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// The table has the posts of a few public holders of every arc. It is cut into cells of about an arc's width, and
+// The table has the posts of a few public voters of every arc. It is cut into cells of about an arc's width, and
 // a post lies where its signer's card puts it, whatever it claims. So nobody can alter another's post, a liar takes
 // one place in its own cell, and it is heeded about an arc only if few other posts lie nearer to that.
 
 const (
 	purposePost = "post"
-	// posters is how many of an arc's holders post.
+	// posters is how many of an arc's voters post.
 	posters = 3
 	// perCell leaves room beside them for peers that lie, or have gone. As many posts are heeded about one arc.
 	perCell = posters + 2

@@ -42,7 +42,7 @@ func (e *Entry) begin(from host.Sender, m *wire.Locate, answer func(wire.Message
 
 func (v *visit) proceed() {
 	e, at := v.entry, v.lookup.Position
-	if cohort, coordinator := e.Peer.Served(at); cohort != nil {
+	if cohort, coordinator := e.Peer.Served(at); cohort != nil && (v.lookup.Lot == 0 || cohort.Seat(e.Card.Key) >= 0) {
 		v.show(e.Peer.Answer(v.client, v.lookup), e.hintFor(coordinator))
 		return
 	}

@@ -45,6 +45,16 @@ func TestCouriersNeedEveryGuard(t *testing.T) {
 	})
 }
 
+func TestEntriesNeedEveryGuard(t *testing.T) {
+	const read, table = "TestACoordinatorServesAPassedReadOnlyAsItsClientSignedItAndForAMinute", "TestTheTableKeepsOneGenuinePostForEachSignerAndFewInACell"
+	expectCaught(t, "entry", []removal{
+		{"a passed read is signed", "entry/reads.go", "!e.Trust.Verify(identity.ReadClaim(e.Trust, m.Grant.Holder(), m))", alwaysFalse, read},
+		{"its card is good", "entry/reads.go", "e.Trust.CheckGrant(m.Grant, now) != nil", alwaysFalse, read},
+		{"it is recent", "entry/reads.go", "m.Read.Made < now.Add(-readLife)", alwaysFalse, read},
+		{"a post is later than its signer's last", "entry/table.go", "s.Post.Made < t.rows[out].Post.Made.Add(postGap)", alwaysFalse, table},
+	})
+}
+
 func TestAShortageNeedsItsGuard(t *testing.T) {
 	expectCaught(t, "placement", []removal{
 		{"only a voter shows a shortage", "placement/shortage.go", "a.cohort.Seat(from) < 0", alwaysFalse, "TestOnlyAVoterCanShowAShortage"},
