@@ -265,3 +265,23 @@ func TestTheTableKeepsOneGenuinePostForEachSignerAndFewInACell(t *testing.T) {
 	require.False(t, offer(post(byCentre[5], byCentre[5], "too far", time.Minute)))
 	require.Equal(t, "moved", table[near.ID()])
 }
+
+func TestAnEntryThatAnswersFirstWithFalseAddressesIsCorrectedByTheNext(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.seeds[0].SetLink(sim.Link{RTT: roundTrip / 2})
+	w.seeds[0].Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		located, is := m.(*wire.Located)
+		if !is {
+			return m
+		}
+		lie := *located
+		lie.Term, lie.Hints = lie.Term+1, nil
+		for _, hint := range located.Hints {
+			lie.Hints = append(lie.Hints, wire.Hint{ID: hint.ID, Addr: "nowhere:1"})
+		}
+		return &lie
+	})
+	require.Less(t, w.trips(sim.HostConfig{}, put), 5.6)
+	require.Less(t, w.trips(page, put), 6.6)
+}
