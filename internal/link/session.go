@@ -90,8 +90,10 @@ func nameOf(to host.Addr) host.Addr {
 
 func (s *session) works() bool { return s.stage == Open && !s.health.silent }
 
-// pingDue holds back a ping to a silent peer while an earlier packet is still on its way.
-func (s *session) pingDue() bool { return s.pingOwed && (!s.health.silent || s.flights.empty()) }
+// pingDue holds back a ping to a silent peer while an earlier packet is still on its way, unless the peer has spoken since.
+func (s *session) pingDue() bool {
+	return s.pingOwed && (!s.health.silent || s.flights.empty() || s.heard > s.spoke)
+}
 
 // controlAt is when a packet must go even if there is no data.
 func (s *session) controlAt(now time.Duration) time.Duration {
