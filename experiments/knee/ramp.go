@@ -43,7 +43,7 @@ func (r *ramp) note(op *record.Op) {
 	stream, column := &r.plan.Streams[op.Stream], 0
 	if stream.Watch.Duration > 0 {
 		return
-	} else if stream.Op == scenario.Get {
+	} else if stream.Op == scenario.Get || stream.Name == beside {
 		column = 1
 	}
 	s, wait := r.steps[since / *step], op.End-op.Due
@@ -125,7 +125,7 @@ func (s *stage) describe() string {
 	for i, waits := range s.waits {
 		if len(waits) > 0 {
 			share := shareInTime(waits)
-			line += fmt.Sprintf(" %s %.2f%% in time, %s / %s ms;", []string{"writes", "reads"}[i], 100*share, millis(waits[len(waits)/2]), millis(waits[len(waits)*99/100]))
+			line += fmt.Sprintf(" %s %.2f%% in time, %s / %s ms;", []string{"writes", map[bool]string{false: "reads", true: "small writes"}[*kind == "large"]}[i], 100*share, millis(waits[len(waits)/2]), millis(waits[len(waits)*99/100]))
 		}
 	}
 	if *verbose {

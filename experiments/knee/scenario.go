@@ -13,7 +13,9 @@ import (
 const (
 	// These give eight arcs to choose from.
 	peers, arcPeers = 160, 16
-	timeout         = 5 * time.Second
+	// beside names a stream of writes that is shown in the place of reads.
+	beside  = "beside"
+	timeout = 5 * time.Second
 )
 
 type object = map[string]any
@@ -75,6 +77,13 @@ func loadOf(r *ramp) (data, streams []object, hotKeys int) {
 		puts := stream("put", "record", 1)
 		record["largest_keys"], record["preload"], puts["hot"] = keys, false, 0
 		return []object{record}, []object{puts}, keys
+	case "large":
+		const keys = 200
+		file := object{"name": "file", "kind": "value", "largest_keys": keys, "bytes": []string{*valueBytes, *valueBytes}}
+		large, small := stream("put", "file", 1), stream("put", "record", 1)
+		record["largest_keys"], record["preload"], large["hot"], small["hot"] = keys, false, 0, 0
+		small["name"], small["per_second"], small["rate"], large["timeout"] = beside, 20, nil, "30s"
+		return []object{file, record}, []object{large, small}, keys
 	case "cas":
 		return []object{record}, []object{stream("cas", "record", 1)}, 1
 	case "read":
