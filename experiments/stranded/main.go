@@ -26,7 +26,7 @@ import (
 var (
 	seed    = flag.Uint64("seed", 1, "the run's seed")
 	workers = flag.Int("workers", 1, "hosts to run at once")
-	causes  = flag.Int("causes", 4, "how many messages and keys to list for each stream")
+	causes  = flag.Int("causes", 6, "how many messages and keys to list for each stream")
 )
 
 func must[T any](value T, err error) T {
@@ -76,11 +76,32 @@ func main() {
 	for _, name := range slices.Sorted(maps.Keys(streams)) {
 		streams[name].print(name)
 	}
+	for _, fault := range p.Faults {
+		printAfter(result.Ops, fault.At.Duration+fault.For.Duration)
+	}
 	for _, promise := range verdict.Promises {
 		if promise.Violations > 0 {
 			fmt.Printf("BROKEN %s: %.300s\n", promise.Name, promise.Examples[0])
 		}
 	}
+}
+
+// printAfter lists the requests that failed or were slow, and ended over 2 s after the healing.
+func printAfter(ops []record.Op, healed time.Duration) {
+	count, last := map[string]int{}, map[string]time.Duration{}
+	for i := range ops {
+		if op := &ops[i]; op.Phase == record.Traffic && op.End > healed+2*time.Second && (!op.Outcome.Answered() || op.End-op.Due > 2*time.Second) {
+			what := describe(op)
+			count[what], last[what] = count[what]+1, max(last[what], op.End-healed)
+		}
+	}
+	for _, what := range commonest(count) {
+		fmt.Printf("after the healing, until %.1f s: %5d %s\n", last[what].Seconds(), count[what], what)
+	}
+}
+
+func describe(op *record.Op) string {
+	return fmt.Sprintf("%s, new client %v: %.110s", op.Outcome, op.Cold, figures.ReplaceAllString(op.Message, "N"))
 }
 
 func (t *tally) add(op *record.Op) {
@@ -91,7 +112,7 @@ func (t *tally) add(op *record.Op) {
 		return
 	}
 	t.failed++
-	t.messages[fmt.Sprintf("%s, new client %v: %.110s", op.Outcome, op.Cold, figures.ReplaceAllString(op.Message, "N"))]++
+	t.messages[describe(op)]++
 	t.key[fmt.Sprintf("%d/%d", op.Steps[0].Key.App, op.Steps[0].Key.N)]++
 }
 

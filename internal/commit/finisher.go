@@ -133,7 +133,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 		if result.Shared || txn.HoldValues(result.Ops) {
 			f.forgetter.expect()
 		}
-		if result.Ticket.Step == wire.StepResolve && result.Verdict == wire.VerdictDone {
+		if result.Ticket.Step == wire.StepResolve && result.Verdict == wire.VerdictDone || txn.TakenBack(result) {
 			if seen, ok := f.young[body]; ok {
 				f.measure(f.host.Elapsed() - seen)
 				delete(f.young, body)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (a *attempt) mayVouch() bool { return a.secrets != nil && txn.IsProvisional
 
 // vouch gives the word for the positions that have a yes.
 func (a *attempt) vouch() []wire.Word {
-	a.vouched = true
+	a.vouched = cmp.Or(a.vouched, a.host.Elapsed())
 	word := wire.Word{Body: resultOf(&a.votes[0]).Ticket.Body}
 	for i, p := range a.positions {
 		if a.hasYes(p) {
@@ -81,7 +82,7 @@ func (r *run) succeed(outcome Outcome, resolving *resolution) {
 // made that yes firm meanwhile, the attempt goes on as a finisher's does.
 func (a *attempt) takeBack() bool {
 	held := slices.IndexFunc(a.positions, a.hasYes)
-	if a.secrets == nil || a.vouched || held < 0 || a.unsuited != nil {
+	if a.secrets == nil || a.vouched != 0 || held < 0 || a.unsuited != nil {
 		return false
 	}
 	a.stop()
@@ -112,23 +113,42 @@ func (r *run) takeBackIfStalled(silent []courier.Progress) {
 
 // awaitsLife reports whether an attempt's last arc has yet to show a new block. It asks for one, while the other arcs vote.
 func (r *run) awaitsLife(a *attempt, last target) bool {
-	lately := max(a.began-justNow, 0)
-	if slices.ContainsFunc(a.alive, last.arc.Overlaps) || r.health.heard[last.arc] > lately {
+	lately, overdue := max(a.began-justNow, 0), r.isOverdue(last, a.firstVote)
+	if a.shownLife || !overdue && (r.health.heard[last.arc] > lately || slices.ContainsFunc(a.working, last.arc.Overlaps)) {
 		return false
 	}
-	since := r.date(CallNow(r.host)).counted.Add(-ageSlack)
-	if shown := r.post.ShownTime(last.at); shown.At > lately && shown.Time > since {
+	// A time that is counted on from a certificate is about that of the arc's newest commit. A clock's is later.
+	now, shown := CallNow(r.host), r.post.ShownTime(last.at)
+	since := r.date(now).counted.Add(-ageSlack)
+	if reading := r.clock.readingAt(r.post, last.at); reading != nil && reading.heard > 0 {
+		since = reading.counted(now).Add(-justNow)
+	}
+	if !overdue && shown.At > lately && shown.Time > since {
 		return false
 	}
 	if r.lifeCheck == nil {
 		check := r.survey(r.ping(), []ring.Position{last.at}, func() {
-			a.alive = append(a.alive, last.arc)
+			a.shownLife = true
 			a.advance()
 		})
 		check.refused = nil
 		check.settleFor(since)
 	}
 	return true
+}
+
+// isOverdue reports whether an arc has fallen silent, and owes the answer to a word for longer than a vote takes.
+func (d *Driver) isOverdue(last target, vote time.Duration) bool {
+	now := d.host.Elapsed()
+	if vote == 0 || now-d.health.heard[last.arc] < justNow {
+		return false
+	}
+	for other := range d.running {
+		if a := other.attempt; a != nil && a.vouched != 0 && now-a.vouched > vote && a.asking(last.at) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) stopLifeCheck() {

@@ -146,6 +146,7 @@ func TestATransferToAnArcThatHasJustGoneOutFreesItsOtherKey(t *testing.T) {
 		w.pass(time.Second)
 		require.Zero(t, w.intents())
 		require.EqualValues(t, 1000, w.balance(x))
+		require.Empty(t, w.arcs[0].finisher.jobs, "it would go on asking the silent arc")
 	}
 }
 
@@ -196,6 +197,19 @@ func TestNoWordIsGivenToABusyArcThatHasJustGoneOut(t *testing.T) {
 	require.Equal(t, Unavailable, w.await(d, wire.ID{3}, timeout, transfer(x, busy, 30)...).Code)
 	require.Zero(t, w.intents())
 	require.EqualValues(t, 970, w.balance(x))
+}
+
+func TestABusyClientStopsGivingWordsOnceOneIsOverdue(t *testing.T) {
+	w, d, x, busy := bank(t)
+	w.makeBusy(busy)
+	const gap = 10 * time.Millisecond
+	for i := range 400 {
+		w.arcs[1].out = i >= 200
+		d.Run(txntest.ID(100+i), nil, transfer(x, busy, 1), timeout, func(Outcome) {})
+		w.pass(gap)
+	}
+	w.pass(2 * timeout)
+	require.Less(t, time.Duration(w.intents())*gap, 300*time.Millisecond, "a vote takes about 150 ms here")
 }
 
 func TestFinishersCommitATransferWhoseClientDiedWithEveryYes(t *testing.T) {

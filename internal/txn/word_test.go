@@ -201,7 +201,7 @@ func TestAYesIsFirmOnceEveryOtherArcHasAnswered(t *testing.T) {
 	firm := a.expect(wire.VerdictFirm, l.Txn, unvoted)
 	require.Equal(t, wire.VerdictFirm, a.verdictOn(l.retraction()))
 	for _, half := range a.Split() {
-		if half.Context.Arc.Contains(x.Position(l.App)) {
+		if half.Arc.Contains(x.Position(l.App)) {
 			a.Arc = half
 		}
 	}

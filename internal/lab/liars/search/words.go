@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -176,34 +177,37 @@ func (w *world) commitForged(forged []wire.Entry) {
 	}
 }
 
-// hasten has a liar carry each yes to the honest app's other arc, as a finisher would, while the app is too slow and takes it back.
+// hasten keeps one arc's answers from a client, which then takes its payments back in the other. A liar shows the first what the other voted.
 func hasten(w *world, d dice) {
 	step, after := pick(d, "step", wire.StepProbe, wire.StepResolve, wire.StepResolve), anyOf(d, []time.Duration{0, time.Second, 1500 * time.Millisecond})
-	requests, deaf := map[wire.Hash]wire.Txn{}, pick(d, "arc that the app does not hear", 0, 1)
-	w.forAWhile(d, reflex{react: func(m overheard) bool {
-		switch message := m.message.(type) {
-		case *wire.Submit:
-			for i := range message.Entries {
-				for _, t := range message.Entries[i].Signed.Txns {
-					if w.isHonestVote(&message.Entries[i]) {
-						requests[t.Hash()] = t
-					}
+	phone, requests, unheard := w.NewApp("honest"), map[wire.Hash]wire.Txn{}, pick(d, "arc that the client does not hear", 0, 1)
+	_, _ = phone.Do(w.apps.transfer(0)...) // it learns the way, if the liars let it
+	w.Run(4 * rtt)
+	w.note("a client hears nothing from arc %d, which is shown each other vote after %v, in step %d", unheard, after, step)
+	const lasts = 3 * time.Second
+	w.reflexes = append(w.reflexes, &reflex{until: w.Elapsed() + lasts, react: func(m overheard) bool {
+		if submit, ok := m.message.(*wire.Submit); ok && m.from == phone.Host {
+			for _, entry := range submit.Entries {
+				for _, t := range entry.Signed.Txns {
+					requests[t.Hash()] = t
 				}
 			}
-		case *wire.Receipt:
-			for i := 0; w.Peer(m.to.ID()) == nil && i < len(message.Results); i++ {
-				result := &message.Results[i].Result
-				t, known := requests[result.Ticket.Body]
-				if !known {
-					return true
-				}
-				other := &wire.Submit{Position: result.Arc.Start ^ 1<<63, Entries: []wire.Entry{txn.Unsigned(step, t, txn.Evidence(message))}}
-				w.After(after, func() { w.send(w.liars[0], other, w.Peers...) })
-			}
-			return w.Peer(m.to.ID()) != nil || halfOf(message.Results[0].Result.Arc.Start) != deaf
 		}
-		return true
-	}}, "the app hears nothing from arc %d, and each vote goes to the other arc after %v, in step %d", deaf, after, step)
+		receipt, ok := m.message.(*wire.Receipt)
+		if !ok || m.to != phone.Host || len(receipt.Results) == 0 {
+			return true
+		}
+		heard := halfOf(receipt.Results[0].Result.Arc.Start) != unheard
+		if t, known := requests[receipt.Results[0].Result.Ticket.Body]; known && heard {
+			shown := &wire.Submit{Position: ring.Position(unheard) << 63, Entries: []wire.Entry{txn.Unsigned(step, t, txn.Evidence(receipt))}}
+			w.After(after, func() { w.send(w.liars[0], shown, w.Peers...) })
+		}
+		return heard
+	}})
+	phone.Go(client.Txn{Ops: []client.Op{
+		{Kind: client.OpAdd, Key: w.shop.accounts[1], Amount: -1}, {Kind: client.OpAdd, Key: w.shop.accounts[0], Amount: 1},
+	}})
+	w.Run(lasts)
 }
 
 // withholdWords has the liars' peers ignore whatever brings a word.
