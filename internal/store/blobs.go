@@ -25,8 +25,8 @@ import (
 
 const (
 	leastBlobBytes = 400
-	// mostBlobFiles is how many one table may point into.
-	mostBlobFiles = 256
+	// mostBlobFiles is how many one table may point into. A scan keeps them all open.
+	mostBlobFiles = mostOpenFiles - 20
 	// mostDead is the part of all blob files that may be dead values, and mostDeadWhenTight that on a disk with little room.
 	mostDead, mostDeadWhenTight = 0.25, 0.1
 	blobSuffix                  = ".blob"
@@ -58,7 +58,7 @@ func (b *blobs) policy() pebble.ValueSeparationPolicy {
 	case left-working < b.unordered.Load():
 		p.TargetGarbageRatio = mostDeadWhenTight
 	case b.purging.Load() > 0:
-		p.MaxBlobReferenceDepth = 1 // nearly every file would be rewritten anyway
+		p.TargetGarbageRatio = 1 // each file is rewritten once, at its end
 	}
 	if b.dropping.Load() > 0 {
 		p.TargetGarbageRatio = 0

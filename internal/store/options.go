@@ -10,6 +10,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 )
 
+const mostOpenFiles = 500
+
 func (s *Store) options() *pebble.Options {
 	memory := s.config.MemoryBytes
 	options := &pebble.Options{
@@ -24,7 +26,7 @@ func (s *Store) options() *pebble.Options {
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 64,
 		LBaseMaxBytes:         int64(4 * s.flushBytes()),
-		MaxOpenFiles:          500,
+		MaxOpenFiles:          mostOpenFiles,
 		Logger:                logger{s.check},
 		EventListener: &pebble.EventListener{
 			BackgroundError:      func(err error) { s.check(unlessNoRoom(err)) },
