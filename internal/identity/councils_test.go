@@ -103,9 +103,6 @@ func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
 }
 
 func TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess(t *testing.T) {
-	if openbug.Fails(t, "RV1", "a client that has only the revocation") {
-		return
-	}
 	for seed := range uint64(32) {
 		revokeWhileReplaced(t, seed, true)
 	}

@@ -1,6 +1,6 @@
 # RV1: a client can miss a change of council that tied with a revocation
 
-**Open.** If a revocation and a change of council are signed under one serial, a client that has only the revocation may never be sent the change. It then refuses the next checkpoint, if only a new steward signs that. No saved data is lost.
+**Fixed.** If a revocation and a change of council were signed under one serial, a client that had only the revocation might never be sent the change. It then refused the next checkpoint, if only a new steward signed that.
 
 **Concerns** apps.
 
@@ -8,6 +8,8 @@
 
 **Shows.** On 15 of 32 seeds, in version 0.5 too, the client says "signed by 0 stewards, and 1 must sign". That is with `identity.Trust` alone: what running clients and peers do next was not tried.
 
-**Cause.** Once a later checkpoint repeats the revocation, `shorten` can drop it from the chain. `Since` then sees no tie, and sends only what follows the client's serial. No fix was tried.
+**Cause.** Once a later checkpoint repeats the revocation, `shorten` can drop it from the chain. `Since` then sees no tie, and sends only what follows the client's serial.
 
-**Test.** `TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess` is marked.
+**Fix.** `shorten` keeps a checkpoint that ties with a change of council. Sending the change again to everyone at its serial passed too, but costs each such client a checkpoint where there was no tie. A chain that an earlier release has shortened stays so.
+
+**Test.** `TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess`.
