@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"sync"
@@ -64,6 +65,12 @@ func (c *gatewayCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			text += ", Redis on " + ready.Redis
 			server := redis.New(client, token, c.redisTimeout(parsed))
 			server.AllowFlush = c.AllowFlush
+			if c.Remember != "off" {
+				notes := fmt.Sprintf("%s.redis-%s", cmp.Or(c.Remember, c.App+".seen"), url.QueryEscape(ready.Redis))
+				if err := server.KeepNotesIn(notes); err != nil { // an app file in a read-only place is usual
+					fmt.Fprintf(os.Stderr, "warning: after a crash, a Redis library's resend could apply twice: %v\n", err)
+				}
+			}
 			servers.Go(func() error { return server.Serve(ctx, listener) })
 		}
 		servers.Go(func() error { return serveHTTP(ctx, gateway.Limit(web), gateway.New(client, token), c.Timeout) })

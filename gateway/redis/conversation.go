@@ -42,7 +42,7 @@ type conversation struct {
 // too, since a client that is cut off may send it again.
 func (s *Server) converse(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	c := &conversation{session: session{Server: s, host: hostOf(conn), trail: trail{id: rand.Uint64(), conn: conn, unheard: s.unheard}}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
+	c := &conversation{session: session{Server: s, host: hostOf(conn).and(digestOf(s.token[:])), trail: trail{id: rand.Uint64(), conn: conn, unheard: s.unheard}}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
 	if c.greet(ctx) {
 		c.serve(ctx)
 	}

@@ -2,8 +2,9 @@ package redis
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"net"
 	"slices"
 	"sync"
@@ -35,18 +36,24 @@ var errResent = txnjson.Errorf("outcome_unknown", "this may be a library's resen
 
 var errSuspect = errors.New("the batch has a write that may have been sent twice")
 
-// digest stands for a write's words and its caller's host.
+// digest stands for a write's words, its caller's host and the token. It is the same in every run.
 type digest uint64
 
-var digestSeed = maphash.MakeSeed()
+func digestOf(data []byte) digest {
+	sum := sha256.Sum256(data)
+	return digest(binary.BigEndian.Uint64(sum[:]))
+}
 
 func (d digest) and(next digest) digest {
-	return digest(maphash.Comparable(digestSeed, [2]digest{d, next}))
+	var both [16]byte
+	binary.BigEndian.PutUint64(both[:], uint64(d))
+	binary.BigEndian.PutUint64(both[8:], uint64(next))
+	return digestOf(both[:])
 }
 
 func (d digest) andWords(words ...string) digest {
 	for _, word := range words {
-		d = d.and(digest(maphash.String(digestSeed, word)))
+		d = d.and(digestOf([]byte(word)))
 	}
 	return d
 }
@@ -70,7 +77,9 @@ type sending struct {
 
 func (w *sending) end(reply any) {
 	_, failed := reply.(error)
-	w.unapplied = failed && !inDoubt(reply)
+	if w.unapplied = failed && !inDoubt(reply); w.unapplied {
+		w.from.unheard.notes.drop(w)
+	}
 	close(w.ended)
 }
 
@@ -94,6 +103,7 @@ type unheard struct {
 	latest *simplelru.LRU[digest, beginning]
 	// habits has the time from which a host's resets pass for its way of closing: after its first, and not soon after a timeout.
 	habits *lru.Cache[digest, time.Time]
+	notes  *notes
 }
 
 type beginning struct {
@@ -146,6 +156,7 @@ func (u *unheard) overtaken(d digest, on *trail) bool {
 }
 
 func (u *unheard) add(writes ...*sending) {
+	u.notes.put(writes...)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, w := range writes {
@@ -185,6 +196,7 @@ func (u *unheard) take(d digest, on *trail) *sending {
 		return nil
 	}
 	u.writes.Add(d, writes[1:])
+	u.notes.drop(writes[0])
 	return writes[0]
 }
 

@@ -64,6 +64,9 @@ func (t *trail) arrived(together bool) {
 		heard = i
 	}
 	t.unlist(t.writes[:heard])
+	if !t.gaveUp {
+		t.unheard.notes.drop(t.writes[:heard]...)
+	}
 	clear(t.writes[:heard])
 	t.writes, t.answered = t.writes[heard:], t.answered-heard
 }
@@ -96,6 +99,7 @@ func (t *trail) begin(d digest) *sending {
 		w.listed = true
 		t.listed[d]++
 		t.unheard.begun(w)
+		t.unheard.notes.put(w)
 	}
 	return w
 }
@@ -160,6 +164,11 @@ func (t *trail) answer(replies int, send func() error) error {
 	}
 	t.mu.Unlock()
 	t.unsent = send()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.unsent == nil && t.unanswered == 0 && !t.gaveUp { // the kernel delivers them, whatever becomes of the gateway
+		t.unheard.notes.drop(t.writes...)
+	}
 	return t.unsent
 }
 
