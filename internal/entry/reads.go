@@ -15,8 +15,8 @@ const (
 	// readLife is how far from the coordinator's clock a read's date may be. An entry can repeat it for that long.
 	readLife    = time.Minute
 	answerBytes = 8 << 10
-	// readTrips is how many round trips an entry waits for an answer.
-	readTrips = 2
+	// readTrips is how many round trips an entry waits for an answer. A page would need as many to ask for itself.
+	readTrips = 4
 	// viaEntry is the Addr.Link of every such client. A session's has the top bit, and connections count from 1.
 	viaEntry = 1 << 62
 )

@@ -75,6 +75,14 @@ func TestFirstContactsTakeTheLeastRoundTrips(t *testing.T) {
 	require.Less(t, w.trips(sim.HostConfig{}, get), 3.5)
 	w.Run(10 * time.Second)
 	require.Less(t, w.trips(page, get), 4.5)
+	tab := w.Connect(&w.file, page)
+	_, err := tab.Get("k")
+	require.NoError(t, err)
+	w.Run(time.Second)
+	second := tab.Go(client.Txn{Ops: []client.Op{get}})
+	_, err = second.Wait()
+	require.NoError(t, err)
+	require.Less(t, second.Took, 5*roundTrip/2, "the coordinator's door has opened meanwhile")
 
 	// A certificate that is too old to date a write is fetched again, and costs no probe.
 	w.Run(46 * time.Second)
