@@ -48,6 +48,7 @@ type Server struct {
 	// signed is what the rounds of voters that do not coordinate have wasted.
 	signed    debts[wire.Key]
 	largeGets largeGets
+	escort    escort
 	// displaced is clients whose reads were dropped with a term.
 	displaced []host.Addr
 	// doubtful is set by a sign that this peer's data may be wrong, which proves nothing.
@@ -58,6 +59,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{Config: config, largeGets: largeGets{}}
 	s.follower.Server, s.follower.rate = s, followerRate
+	s.escort.alarm = host.NewAlarm(s.Host, s.releaseBallots)
 	return s
 }
 

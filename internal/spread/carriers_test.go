@@ -23,8 +23,8 @@ const (
 )
 
 type line struct {
-	queue time.Duration
-	pace  float64
+	queue, late time.Duration
+	pace        float64
 }
 
 func (l *line) Backlog() time.Duration { return l.queue }
@@ -41,7 +41,7 @@ type coordinator struct {
 
 func newCoordinator(t *testing.T, pace float64) *coordinator {
 	c := &coordinator{Holder: rostertest.New(t, 0), line: &line{pace: pace}}
-	c.sender = spread.NewSender(spread.Config{Roster: c.Roster, Line: c.line})
+	c.sender = spread.NewSender(spread.Config{Roster: c.Roster, Line: c.line, Lateness: func() time.Duration { return c.late }})
 	return c
 }
 
@@ -126,6 +126,11 @@ func TestCarriersAreUsedFromTheFirstProposalThatNeedsThemAndOnlyThen(t *testing.
 	require.Len(t, c.propose(laden).whole, voters-1, "on a fast line")
 	c.queue = rtt
 	require.Empty(t, c.propose(laden).whole, "behind a queue")
+
+	c.Run(time.Second)
+	c.queue, c.late, c.pace = 0, rtt/4, 100*slowLine
+	require.Empty(t, c.propose(laden/2).whole, "on a busy loop")
+	require.Len(t, c.propose(4000).whole, voters-1, "a short one on a busy loop")
 }
 
 func TestACarrierThatIsDownIsGivenNothing(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // Shards would wait there as well, so it counts only as far as a whole proposal would add to it.
 const ownWeight = 3
 
+// A coordinator whose loop runs late is relieved too, of proposals of manyPackets. Shorter ones would cost the arc
+// two thirds more packets as shards, which would do harm if all of its machines were busy.
+const manyPackets = 6
+
 // carried is a proposal that went as shards.
 type carried struct {
 	manifest *wire.Manifest
@@ -39,6 +43,9 @@ func (s *Sender) dispatch(p *wire.Proposal) int {
 	need, all := shape(size)
 	whole := sendTime(size*bits.OnesCount64(viaShards), pace)
 	cost := whole + ownWeight*min(queue, whole)
+	if need >= manyPackets {
+		cost += ownWeight * s.Lateness()
+	}
 	// A term's first block may reach a voter that does not know of the term, and so takes no manifest.
 	if need == 1 || cost <= trip/2 || size > maxCarriedBytes || p.Term != nil {
 		s.Broadcast(p, skip)

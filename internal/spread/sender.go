@@ -33,6 +33,8 @@ type Line interface {
 type Config struct {
 	*roster.Roster
 	Line Line
+	// Lateness is how late this peer's timers have been ringing.
+	Lateness func() time.Duration
 }
 
 // leastTrip keeps a local network, where carriers would only add work, from seeming to need them.

@@ -3,6 +3,7 @@ package spread_test
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 
 func TestABlockShowsOnlyWhatItsUplinkCarried(t *testing.T) {
 	h, random := rostertest.New(t, 0), rand.NewChaCha8([32]byte{})
-	sender := spread.NewSender(spread.Config{Roster: h.Roster, Line: &line{pace: 1e9}})
+	sender := spread.NewSender(spread.Config{Roster: h.Roster, Line: &line{pace: 1e9}, Lateness: func() time.Duration { return 0 }})
 	propose := func(valueBytes int) (size, shown int) {
 		p := &wire.Proposal{Block: wire.Block{Entries: make([]wire.Entry, 40)}}
 		for i := range p.Block.Entries {
