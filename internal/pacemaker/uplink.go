@@ -137,7 +137,15 @@ func (u *Uplink) Pace() float64 {
 	case u.rate == 0:
 		return max(u.Line.Hope(), 1)
 	}
+	u.checkRate()
 	return max(u.rate, u.Line.Pace())
+}
+
+// checkRate drops a measure that the link's pacer has refuted. If a queue met only the bare bursts, any line reads as fibre.
+func (u *Uplink) checkRate() {
+	if u.Line != nil && !u.Line.LacksUDP() && u.rate > 2*u.Line.Hope() {
+		u.rate = u.Line.Hope()
+	}
 }
 
 // Owes reports whether a card's answers are queueing, so that its new reads should be refused. Work that is not
@@ -174,6 +182,7 @@ func (u *Uplink) useful(rate float64, members *roster.Roster) float64 {
 
 // loads is the bytes a second that the peer has lately been sending, and the most for some minutes.
 func (u *Uplink) loads() (load, peak float64) {
+	u.checkRate()
 	if span := u.Elapsed() - u.sentFrom; span >= loadWindow {
 		u.load, u.bulk = float64(u.sent)/span.Seconds(), float64(u.sentBulk)/span.Seconds()
 		u.peak = max(u.load, u.peak*math.Exp(-span.Seconds()/peakLife.Seconds()))

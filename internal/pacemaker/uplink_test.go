@@ -27,6 +27,14 @@ type pacedLine struct{ host.Line }
 func (pacedLine) LacksUDP() bool         { return false }
 func (pacedLine) Backlog() time.Duration { return 0 }
 func (pacedLine) Pace() float64          { return cable }
+func (pacedLine) Hope() float64          { return cable }
+
+func TestAMeasureThatThePacerRefutesKeepsNoRole(t *testing.T) {
+	l := &line{voter: newVoter(t, 0), bytesPerSecond: 1e9, willing: []int{2}}
+	l.machine.Uplink.Line = pacedLine{}
+	require.Equal(t, 2, l.send(5*time.Second, cable/2))
+	require.InEpsilon(t, 1.75*cable, l.asks[0].BytesPerSecond, 0.1)
+}
 
 func TestALoadThatAnUplinkCannotCarryIsNotTakenForItsRate(t *testing.T) {
 	l := &line{voter: newVoter(t, 0), bytesPerSecond: cable}

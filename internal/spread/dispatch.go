@@ -44,7 +44,8 @@ func (s *Sender) dispatch(p *wire.Proposal) int {
 	whole := sendTime(size*bits.OnesCount64(viaShards), pace)
 	cost := whole + ownWeight*min(queue, whole)
 	if need >= manyPackets {
-		cost += ownWeight * s.Lateness()
+		late := s.Lateness()
+		cost, queue = cost+ownWeight*late, queue+late
 	}
 	// A term's first block may reach a voter that does not know of the term, and so takes no manifest.
 	if need == 1 || cost <= trip/2 || size > maxCarriedBytes || p.Term != nil {
