@@ -19,6 +19,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Models, and what reading against them found](models.md)
 - [Busy hosts](busy-hosts.md)
 - [Slow is not dead](slow-is-not-dead.md)
+- [The overlay's share of a cut](healing.md)
 
 ## Transactions and reads
 

@@ -275,7 +275,8 @@ func (e *Endpoint) idleAt(s *session) time.Duration {
 func (e *Endpoint) upkeepAt(s *session) time.Duration {
 	due := e.idleAt(s)
 	if e.keepsAlive(s) && !s.pingOwed {
-		due = min(due, ((s.spoke+KeepAlive/6)/KeepAlive+1)*KeepAlive)
+		phase := KeepAlive * time.Duration(e.self[0]) / 256 // or peers that start together stay in step
+		due = min(due, ((s.spoke+phase+KeepAlive/6)/KeepAlive+1)*KeepAlive-phase)
 	}
 	return due
 }

@@ -45,3 +45,26 @@ func TestAWideLossIsSeenFirstHandInHalfAMinute(t *testing.T) {
 		return nil
 	})
 }
+
+// A jury for each neighbour that only dials out took over three times the packets. Guides now speak for them all, and one in ten lies.
+func TestACutAndItsHealingCostFewPacketsEvenAmongLiars(t *testing.T) {
+	t.Parallel()
+	w := found(t, 200)
+	liars := w.draw(0.1)
+	lie(liars, 1)
+	w.Run(30 * time.Second)
+	packets := func() (sent float64) {
+		for _, p := range w.peers {
+			sent += float64(p.Traffic().PacketsOut) / float64(len(w.peers))
+		}
+		return sent
+	}
+	heal := w.partition(w.draw(0.3)...)
+	w.Run(time.Minute)
+	heal()
+	before := packets()
+	w.Run(5 * time.Second)
+	t.Logf("%.0f packets a second", (packets()-before)/5)
+	require.Less(t, (packets()-before)/5, 40.0)
+	w.agreeWithin(25 * time.Second)
+}

@@ -45,8 +45,7 @@ const (
 // detector decides who is alive.
 type detector struct {
 	*loop
-	table  *table
-	ration *ration
+	table *table
 	// newPing has this peer's latest news.
 	newPing func(held uint64) *wire.Ping
 	// changed is told of each verdict that differs from the last.
@@ -69,7 +68,6 @@ func (d *detector) heard(from host.Sender) {
 	if e == nil || e == d.table.self {
 		return
 	}
-	d.ration.answered = d.ration.answered || !e.linked
 	e.heard, e.linked, d.lastSpeaker = d.now(), true, e
 	if e.state != up || e.check != nil {
 		d.markUp(e)
@@ -201,7 +199,7 @@ func (d *detector) markDown(e *entry) {
 
 func (d *detector) conclude(e *entry, verdict state) {
 	if was := e.state; was != verdict {
-		e.state, e.since = verdict, d.now()
+		e.state, e.since, e.teller = verdict, d.now(), 0
 		if verdict == down && e.check != nil {
 			// Extra patience delays the verdict, and must not also delay what follows from it.
 			e.since = min(e.since, e.check.started+minPatience+dialAllowance)

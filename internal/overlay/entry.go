@@ -65,6 +65,7 @@ type entry struct {
 	sample       float32 // its own estimate of the ring's size
 	rules        uint32
 	sponsor      uint32 // abbreviates the peer whose word brought it in
+	teller       uint32 // abbreviates the guide that last contradicted its state
 
 	lostPercent uint8 // the loss that it has seen for itself
 	calls       uint8 // prompt retries that it is owed, because another peer says that it is back

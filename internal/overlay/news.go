@@ -45,7 +45,7 @@ func (n *news) announce(now time.Duration) {
 			contacts = append(contacts, e.contact)
 		}
 	}
-	if contacts == nil && gone == nil {
+	if contacts == nil && gone == nil || n.table.self.lostPercent >= wideLossPercent { // searches then tell of many at once
 		return
 	}
 	n.nextNews = now + newsEvery

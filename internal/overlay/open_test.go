@@ -16,7 +16,7 @@ func TestNoOverloadRaisesAFalseAlarm(t *testing.T) {
 
 func TestEveryJoinAmongLiarsIsKnownInHalfAMinute(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J50", "is wrong about its neighbour") {
+	if openbug.MayFail(t, "J50", "is wrong about its neighbour") {
 		return
 	}
 	joinAmongLiars(t, 129003, 0.01)

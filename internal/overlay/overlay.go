@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - An address or offer is replaced only by its owner's signature with a higher number.
-//   - A report of death or of life starts a check, and is never itself a verdict.
+//   - A report of death or of life starts a check, and is never itself a verdict. Only peers that this one chose to ask give those.
 //   - Failure never empties the table, so a peer that was cut off always has someone to call.
 //   - All work runs from one timer, a bounded amount in each round.
 //   - Callers' functions run as later events, never inside a call to the Overlay.
@@ -48,7 +48,6 @@ type Config struct {
 type Overlay struct {
 	*loop
 	table     *table
-	ration    *ration
 	detector  *detector
 	upkeep    *upkeep
 	contacts  *contacts
@@ -85,10 +84,10 @@ func (l *loop) later(call func()) {
 func New(cfg Config) *Overlay {
 	l := &loop{cfg: cfg, host: cfg.Host}
 	t := newTable(l)
-	o := &Overlay{loop: l, table: t, ration: &ration{}}
+	o := &Overlay{loop: l, table: t}
 	l.alarm = host.NewAlarm(cfg.Host, o.wake)
-	o.detector = &detector{loop: l, table: t, ration: o.ration, newPing: o.newPing}
-	o.upkeep = &upkeep{loop: l, table: t, detector: o.detector, ration: o.ration}
+	o.detector = &detector{loop: l, table: t, newPing: o.newPing}
+	o.upkeep = &upkeep{loop: l, table: t, detector: o.detector}
 	o.detector.changed = o.upkeep.changed
 	o.contacts = &contacts{loop: l, table: t, detector: o.detector, upkeep: o.upkeep}
 	o.prover = &prover{loop: l, table: t, contacts: o.contacts}
@@ -203,7 +202,6 @@ func (o *Overlay) wake() {
 	now := o.now()
 	if late := now - o.nextRound; late >= 0 {
 		o.detector.excuseDelay(late)
-		o.ration.renew(late)
 		o.lateness += (min(late, maxLateness) - o.lateness) / latenessRounds
 		o.detector.slow.noteRound(late)
 		o.nextRound = now + roundEvery + o.Slowness()
@@ -222,8 +220,8 @@ func (o *Overlay) round(now time.Duration) {
 	if o.table.stale || now >= o.table.arranged+arrangeEvery {
 		o.arrange()
 	}
-	recalled := o.upkeep.sweep(now)
-	if recalled {
+	if o.upkeep.sweep(now) || o.upkeep.rumoured {
+		o.upkeep.rumoured = false
 		o.searcher.hasten(now)
 	}
 	o.upkeep.keepInTouch(now)

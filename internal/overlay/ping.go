@@ -48,7 +48,6 @@ func (d *detector) timeReply(e *entry, sent time.Duration) {
 
 func (d *detector) observe(e *entry, took float32) {
 	d.answers.add(e, took)
-	d.ration.noteAnswer(took, e.rtt)
 	e.slowest = max(min(took, float32(maxPatience.Seconds())), e.slowest*forgiveness)
 	// Lost packets only ever add, so a low reading is believed sooner than a high one.
 	took = min(took, float32(maxRTT.Seconds()))

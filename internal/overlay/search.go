@@ -86,7 +86,7 @@ func (r *searcher) step(now time.Duration) {
 
 // hasten has the neighbours compared soon, since many may have changed.
 func (r *searcher) hasten(now time.Duration) {
-	r.neighbours.due, r.neighbours.fruitless = now+minRetry, 0
+	r.neighbours.due, r.neighbours.fruitless = min(r.neighbours.due, now+minRetry), 0
 }
 
 // start returns the search of a position, or nil if there are too many.
@@ -213,23 +213,28 @@ func (r *searcher) ask(s *search, to host.Addr, answered func(from wire.Key)) {
 		if s.single() {
 			r.closeIn(s, from, found)
 		} else {
-			r.absorb(s, span{m.First, m.Last}, from, found)
+			r.absorb(s, m, from, found)
 		}
 	})
 }
 
-func (r *searcher) absorb(s *search, asked span, from host.Sender, found *wire.Found) {
+func (r *searcher) absorb(s *search, asked *wire.Find, from host.Sender, found *wire.Found) {
 	t, theirs, fruitful := r.table, span{found.First, found.Last}, false
+	teller := t.byID[from.ID]
 	s.fruitless = min(s.fruitless+1, slowingAsks)
 	for _, c := range found.Contacts {
 		unknown := t.byID[c.Card.Key] == nil
-		if !r.contacts.wants(c) && (!unknown || s == &r.neighbours || !asked.contains(identity.Position(&c.Card))) {
+		if !r.contacts.wants(c) && (!unknown || s == &r.neighbours || !span{asked.First, asked.Last}.contains(identity.Position(&c.Card))) {
 			continue
 		}
 		if !r.contacts.hearOf(from, c) {
 			break // a bad signature costs its sender the rest
 		}
 		s.fruitless, fruitful = 0, fruitful || unknown
+		if e := t.byID[c.Card.Key]; e != nil && teller != nil && e.state == down && r.upkeep.byHearsay(e) {
+			r.upkeep.hearsay(e, teller, true)
+			s.due = min(s.due, r.now()+time.Second)
+		}
 	}
 	switch {
 	case fruitful:
@@ -240,11 +245,20 @@ func (r *searcher) absorb(s *search, asked span, from host.Sender, found *wire.F
 	default:
 		s.settled = true
 	}
-	if teller := t.byID[from.ID]; teller != nil && len(found.Unmatched) > 0 {
-		for e := range t.within(s.centre, asked) {
-			if theirs.contains(e.position) && unmatched(found, e.position, e.seq()) {
-				r.upkeep.doubt(e, teller)
+	if teller == nil {
+		return
+	}
+	for e := range t.within(s.centre, span{asked.First, asked.Last}) {
+		gone := unmatched(found, e.position, e.seq())
+		switch {
+		case !theirs.contains(e.position):
+		case r.upkeep.byHearsay(e):
+			_, named := slices.BinarySearch(asked.Marks, mark(e.position, e.seq(), asked.Salt))
+			if named && r.upkeep.hearsay(e, teller, !gone) {
+				s.fruitless, s.due = 0, min(s.due, r.now()+time.Second)
 			}
+		case gone:
+			r.upkeep.doubt(e, teller)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (s *sizer) resample(now time.Duration, lacking bool) {
 		}
 		s.steadyAt = local
 	}
-	changing := now < s.resampleUntil && !s.table.span.whole()
+	changing := now < s.resampleUntil && !s.table.span.whole() && !s.upkeep.rationed() // a sudden drop is ignored anyway
 	if !changing && !lacking {
 		return
 	}

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,14 +41,16 @@ type upkeep struct {
 	*loop
 	table    *table
 	detector *detector
-	ration   *ration
+	ration   ration
 
 	cursor    int
 	greetings []*entry
 	// rollCall asks for every member to be checked: one has gone, and cuts take many at once.
 	rollCall bool
 	// recall asks for every lost peer to be called: one has returned, so a cut may have healed.
-	recall                   bool
+	recall bool
+	// rumoured asks for a guide's word soon.
+	rumoured                 bool
 	nextRollCall, nextRecall time.Duration
 	// Each neighbour that is lost, or comes back, adds to losses, which drains with time. If it overflows there is unrest.
 	losses      host.Bucket
@@ -98,7 +101,9 @@ func (u *upkeep) greetTied() {
 
 // greet queues a check, to be made at a bounded rate.
 func (u *upkeep) greet(e *entry) {
-	if !e.queued && e != u.table.self {
+	if u.byHearsay(e) {
+		u.rumoured = true
+	} else if !e.queued && e != u.table.self {
 		e.queued = true
 		u.greetings = append(u.greetings, e)
 	}
@@ -128,18 +133,19 @@ func (u *upkeep) keepInTouch(now time.Duration) {
 }
 
 func (u *upkeep) sendGreetings() {
-	greeted, limit := 0, greetingsPerRound
+	greeted := 0
 	if u.rationed() {
-		limit = 2 * u.ration.perSecond
-		slices.SortStableFunc(u.greetings, func(a, b *entry) int { return u.table.self.position.Compare(a.position, b.position) })
+		slices.SortStableFunc(u.greetings, func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(b.ties&member, a.ties&member), u.table.self.position.Compare(a.position, b.position))
+		})
 	}
 	waiting := u.greetings[:0]
 	for _, e := range u.greetings {
-		if e.ties == 0 && !e.wasUp { // nearer peers have turned up while it waited
+		if e.ties == 0 && !e.wasUp || u.byHearsay(e) { // nearer peers have turned up while it waited, or unrest has
 			e.queued = false
 			continue
 		}
-		if greeted >= greetingsPerRound || greeted >= limit && !e.has(member) || !u.mayCall(e) {
+		if greeted >= greetingsPerRound || !u.mayCall(e) {
 			waiting = append(waiting, e)
 			continue
 		}
@@ -197,7 +203,7 @@ func (u *upkeep) retry(e *entry, now time.Duration) bool {
 	} else if e.has(member) || u.table.isolated {
 		longest = memberRetry
 	}
-	if !e.dialable() && e.calls == 0 || now-e.tried < min(max((now-e.since)/4, minRetry), longest) || !u.mayCall(e) {
+	if !e.dialable() && e.calls == 0 || u.byHearsay(e) || now-e.tried < min(max((now-e.since)/4, minRetry), longest) || !u.mayCall(e) {
 		return false
 	}
 	e.calls -= min(e.calls, 1)

@@ -16,4 +16,4 @@
 **Cause.** None is traced. Peer 17 got no copy for 46 s, so its arrival may have been too old for the voters to give way to it, as in [R170](R170-slow-newcomer-has-no-vote.md).
 
 **Tests.** `TestANewcomerAmidMuchChurnGetsItsVote` and `TestEveryJoinAmongLiarsIsKnownInHalfAMinute` are marked. The false alarm showed on 1 seed of 900, and on none [since waits follow the ring's slowness](../slow-is-not-dead.md).
-The first is allowed to pass, since its one seed depends on all that peers send. If it does, sweep again before calling the bug fixed.
+They are allowed to pass, since their seeds depend on all that peers send. If they do, sweep again before calling the bug fixed.
