@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ type arcHealth struct {
 	troubled map[ring.Arc]bool
 	// heard is when each arc last gave a result. One that is answering is only slow.
 	heard map[ring.Arc]time.Duration
+	// working is when each last gave a sign of life that is no result.
+	working map[ring.Arc]time.Duration
+	// vote is about the least that an attempt's first vote takes.
+	vote time.Duration
 	// lostAt is when the present doubt was cast, or 0, and lastLoss when a request last timed out.
 	lostAt, lastLoss time.Duration
 	// reassured counts the arcs that have answered since lastLoss.
@@ -32,19 +37,23 @@ type arcHealth struct {
 }
 
 func newArcHealth(h host.Host) arcHealth {
-	return arcHealth{host: h, troubled: map[ring.Arc]bool{}, heard: map[ring.Arc]time.Duration{}}
+	return arcHealth{host: h, troubled: map[ring.Arc]bool{}, heard: map[ring.Arc]time.Duration{}, working: map[ring.Arc]time.Duration{}}
 }
 
 func (s *arcHealth) observe(result *wire.Result) {
 	delete(s.troubled, result.Arc.Arc)
 	if len(s.heard) >= maxNotes {
 		clear(s.heard)
+		clear(s.working)
 	}
 	if s.heard[result.Arc.Arc] < s.lastLoss {
 		s.reassured++
 	}
 	s.heard[result.Arc.Arc] = s.host.Elapsed()
 }
+
+// timeVote lets its measure rise only slowly, since most slow votes have waited for a lock.
+func (s *arcHealth) timeVote(took time.Duration) { s.vote = min(took, cmp.Or(s.vote+s.vote/8, took)) }
 
 func (s *arcHealth) suspect(silent []courier.Progress) {
 	if len(s.troubled) >= maxNotes {

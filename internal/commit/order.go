@@ -14,8 +14,8 @@ import (
 const busyFor = 10 * time.Second
 
 // A key is another's rival if it has one part in rivalShare of its load. For a quieter one's sake the busiest takes no intent,
-// which would hold up many more reads than it spared. That also bounds the arcs whose outage can freeze it.
-const rivalShare = 32
+// which would hold up more reads than it spared, and freeze it if the payer were cut off as the other arc went out.
+const rivalShare = 8
 
 // chooseLeader has a payment's busiest key go first if one elsewhere is read too often to keep an intent while it goes last.
 // That one's would stand in reads' way for four round trips. Half a round trip behind the leader, it does for one, and the leader's for two.

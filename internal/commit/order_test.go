@@ -29,7 +29,8 @@ func TestOnlyAPaymentWithARivalHasItsBusiestKeyGoFirst(t *testing.T) {
 		return leads
 	}
 	require.True(t, goesFirst(400, 100, wire.OpInsert, wire.CheckExists))
-	require.True(t, goesFirst(100, warmReads, wire.OpInsert, wire.CheckExists))
+	require.True(t, goesFirst(busyLoad, warmReads, wire.OpInsert, wire.CheckExists))
+	require.False(t, goesFirst(100, warmReads, wire.OpInsert, wire.CheckExists))
 	require.False(t, goesFirst(400, 10, wire.OpInsert, wire.CheckExists))
 	require.False(t, goesFirst(400, 0, wire.OpInsert, wire.CheckExists))
 	require.False(t, goesFirst(busyLoad-1, warmReads, wire.OpInsert, wire.CheckExists))

@@ -78,16 +78,15 @@ func (r *run) succeed(outcome Outcome, resolving *resolution) {
 	r.timer = r.host.After(0, func() { r.finish(outcome) })
 }
 
-// takeBack asks an arc that has said yes to say no instead, and reports whether it could. If a finisher has
-// made that yes firm meanwhile, the attempt goes on as a finisher's does.
+// takeBack asks the arcs to say no, once one has said yes, and reports whether it could. If a finisher has made a yes
+// firm meanwhile, the attempt goes on as a finisher's does.
 func (a *attempt) takeBack() bool {
-	held := slices.IndexFunc(a.positions, a.hasYes)
-	if a.secrets == nil || a.vouched != 0 || held < 0 || a.unsuited != nil {
+	if a.secrets == nil || a.vouched != 0 || !slices.ContainsFunc(a.positions, a.hasYes) || a.unsuited != nil {
 		return false
 	}
 	a.stop()
 	a.retraction = []wire.Word{{Body: resultOf(&a.votes[0]).Ticket.Body, Secrets: a.secrets[:1]}}
-	a.secrets, a.first, a.signs, a.votes = nil, &a.positions[held], a.votes, nil
+	a.secrets, a.signs, a.votes = nil, a.votes, nil
 	a.canvass.start(a.host, a.post, a, a.positions)
 	a.sent = true
 	return true
@@ -113,8 +112,10 @@ func (r *run) takeBackIfStalled(silent []courier.Progress) {
 
 // awaitsLife reports whether an attempt's last arc has yet to show a new block. It asks for one, while the other arcs vote.
 func (r *run) awaitsLife(a *attempt, last target) bool {
-	lately, overdue := max(a.began-justNow, 0), r.isOverdue(last, a.firstVote)
-	if a.shownLife || !overdue && (r.health.heard[last.arc] > lately || slices.ContainsFunc(a.working, last.arc.Overlaps)) {
+	lately := max(a.began, r.host.Elapsed()-r.health.vote) - justNow // an attempt that was held up needs newer news
+	heard := max(r.health.heard[last.arc], r.health.working[last.arc])
+	overdue := r.host.Elapsed()-heard >= justNow && r.isOverdue(last)
+	if !overdue && heard > max(lately, 0) {
 		return false
 	}
 	// A time that is counted on from a certificate is about that of the arc's newest commit. A clock's is later.
@@ -123,12 +124,12 @@ func (r *run) awaitsLife(a *attempt, last target) bool {
 	if reading := r.clock.readingAt(r.post, last.at); reading != nil && reading.heard > 0 {
 		since = reading.counted(now).Add(-justNow)
 	}
-	if !overdue && shown.At > lately && shown.Time > since {
+	if !overdue && shown.At > max(lately, 0) && shown.Time > since {
 		return false
 	}
 	if r.lifeCheck == nil {
 		check := r.survey(r.ping(), []ring.Position{last.at}, func() {
-			a.shownLife = true
+			r.health.working[last.arc] = r.host.Elapsed()
 			a.advance()
 		})
 		check.refused = nil
@@ -137,14 +138,10 @@ func (r *run) awaitsLife(a *attempt, last target) bool {
 	return true
 }
 
-// isOverdue reports whether an arc has fallen silent, and owes the answer to a word for longer than a vote takes.
-func (d *Driver) isOverdue(last target, vote time.Duration) bool {
-	now := d.host.Elapsed()
-	if vote == 0 || now-d.health.heard[last.arc] < justNow {
-		return false
-	}
+// isOverdue reports whether an arc has owed the answer to a word for longer than a vote takes.
+func (d *Driver) isOverdue(last target) bool {
 	for other := range d.running {
-		if a := other.attempt; a != nil && a.vouched != 0 && now-a.vouched > vote && a.asking(last.at) {
+		if a := other.attempt; a != nil && a.vouched != 0 && d.host.Elapsed()-a.vouched > d.health.vote && a.asking(last.at) {
 			return true
 		}
 	}

@@ -169,6 +169,36 @@ func TestATransferThatWasTakenBackIsDroppedWhereItHadAYes(t *testing.T) {
 	require.Equal(t, []int64{1000, before}, []int64{w.balance(x), w.balance(y)})
 }
 
+// The arc that has said yes goes out, and the other's yes comes after the client has given up on it.
+func TestASlowArcsYesIsTakenBackThoughTheOtherArcIsOut(t *testing.T) {
+	w, _, x, y := bank(t)
+	slow, gone := w.arcs[0], w.arcs[1]
+	var vote wire.Entry
+	d := w.cutAfter(slow, func(entry wire.Entry) bool {
+		if isVote(entry) {
+			vote = entry
+		} else if hasWord(entry) && !gone.out {
+			gone.out, slow.out = true, false
+			slow.Commit(vote)
+		}
+		return isVote(entry) && !gone.out
+	})
+	require.NotEqual(t, Committed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 30)...).Code)
+	w.pass(time.Second)
+	require.EqualValues(t, 1000, w.balance(x))
+}
+
+func TestNoWordRestsOnASignOfLifeFromBeforeALongWait(t *testing.T) {
+	w, d, x, busy := bank(t)
+	w.makeBusy(busy)
+	w.arcs[0].out = true
+	d.Run(wire.ID{2}, nil, transfer(x, busy, 30), timeout, func(Outcome) {})
+	w.pass(time.Second)
+	w.arcs[0].out, w.arcs[1].out = false, true
+	w.pass(2 * timeout)
+	require.Zero(t, w.intents())
+}
+
 func TestATransferThatIsTakenBackTooLateCommitsWithItsResults(t *testing.T) {
 	w, _, x, y := bank(t)
 	near, far := w.arcs[0], w.arcs[1]
