@@ -140,3 +140,24 @@ func TestMembersWorkOfflineAndARemovedOneGetsNothingNew(t *testing.T) {
 	require.NoError(t, bo.EraseLocal("shop", dir))
 	require.Empty(t, valuesOf(t, openLocal(t, bo, "shop", dir)))
 }
+
+func TestQueuedWritesOutlastAMembersNewPass(t *testing.T) {
+	ctx, owner, dir := t.Context(), open(t, peertest.Start(t, peertest.Config{}).OwnerFile(t)), t.TempDir()
+	old := must(ringcohort.Join(ctx, must(owner.Invite(ctx, "ada", 0)).Link, ringcohort.Remember("")))
+	require.NoError(t, owner.Grant(ctx, "ada", ringcohort.Grant{Group: "shop", Right: ringcohort.RightPost}))
+	queue := func(db *ringcohort.Client, value string) *ringcohort.Local {
+		t.Cleanup(func() { db.Close() })
+		l := openLocal(t, db, "shop", dir)
+		must(l.Put("{shop}tea", []byte(value)))
+		return l
+	}
+	l := queue(must(ringcohort.Connect(old, ringcohort.Remember(""))), "online")
+	require.NoError(t, l.Sync(ctx))
+	l.Close()
+	queue(cutOff(t, old), "offline").Close()
+	pass := must(ringcohort.Join(ctx, must(owner.ResetMember(ctx, "ada", 0)).Link, ringcohort.Remember("")))
+	l = queue(must(ringcohort.Connect(pass, ringcohort.Remember(""))), "reset")
+	require.NoError(t, l.Sync(ctx))
+	require.Empty(t, must(l.Status()).Clashes)
+	require.Equal(t, "reset", string(must(owner.Get(ctx, "{shop}tea")).Value))
+}

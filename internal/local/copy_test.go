@@ -411,3 +411,40 @@ func TestADeleteAfterTheCopysOwnAddsClashesOnlyIfAnotherHasAddedToo(t *testing.T
 		require.Equal(t, "2", m.contents()["{g}k"])
 	}
 }
+
+func TestARekeyedFileOpensACopyAndTheOldOneThenCannot(t *testing.T) {
+	m, store, c := offlineCopy(t, put("a", "1"))
+	queue(t, c, put("a", "2"))
+	c.Close()
+	rekeyed := testPlace
+	rekeyed.Keys, rekeyed.Secrets = append([][]byte{slices.Repeat([]byte{1}, 32)}, testPlace.Keys...), "second"
+	c, err := Open(m.ring(), rekeyed, store)
+	require.NoError(t, err)
+	defer c.Close()
+	m.refuse(nil)
+	require.Empty(t, synced(t, c))
+	require.Equal(t, map[string]string{"{g}a": "2"}, contentsOf(t, c))
+	_, err = Open(m.ring(), testPlace, store)
+	require.ErrorIs(t, err, errDamaged)
+}
+
+func TestEditsThatFollowFromEachOtherGoTogether(t *testing.T) {
+	m, _, c := offlineCopy(t)
+	var stale uint64
+	for i := range 1000 {
+		if op := put("draft", fmt.Sprint(i)); i%7 == 1 {
+			queue(t, c, client.Op{Kind: client.OpDelete, Key: op.Key})
+		} else {
+			queue(t, c, op)
+		}
+		if seen, _, _ := c.Get("{g}draft"); i == 997 {
+			stale = seen.Version
+		}
+	}
+	id, err := c.Queue(client.Txn{Checks: []client.Check{{Key: "{g}draft", Version: &stale}}, Ops: []client.Op{put("draft", "stale")}})
+	require.NoError(t, err)
+	m.refuse(nil)
+	require.Equal(t, codes{id: client.CodeCheckFailed}, synced(t, c))
+	require.Equal(t, "999", m.contents()["{g}draft"])
+	require.Less(t, m.writes, 20)
+}

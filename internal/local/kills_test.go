@@ -126,7 +126,7 @@ func TestTwoTabsThatAreKilledAtEachStepLandEveryEditOnceOrReportIt(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			w := &hostileWorld{modelRing: newModelRing(), store: new(memoryStore), random: rand.New(rand.NewPCG(seed, 0))}
 			w.pageKeys = 1 + w.draw(4)
-			ids := w.edit(t)
+			ids, seen := w.edit(t)
 			w.calm.Store(true)
 			w.refuse(nil)
 			last := w.openTab(t).copy
@@ -149,6 +149,7 @@ func TestTwoTabsThatAreKilledAtEachStepLandEveryEditOnceOrReportIt(t *testing.T)
 				default:
 					landed++
 					require.Equal(t, 1, w.applied[edit], "seed %d, %s", seed, edit)
+					require.Equal(t, seen[edit], w.replaced[edit], "seed %d, %s", seed, edit)
 				}
 			}
 		})
@@ -156,9 +157,9 @@ func TestTwoTabsThatAreKilledAtEachStepLandEveryEditOnceOrReportIt(t *testing.T)
 	require.Greater(t, min(landed, reported), 200)
 }
 
-// edit has spells online, and of two hours offline. It gives each edit's id by its value.
-func (w *hostileWorld) edit(t *testing.T) map[string]uint64 {
-	ids, tabs := map[string]uint64{}, []*mortalTab{w.openTab(t), w.openTab(t)}
+// edit has spells online, and of two hours offline. It gives each edit's id, and for a put what its tab showed, by its value.
+func (w *hostileWorld) edit(t *testing.T) (map[string]uint64, map[string]string) {
+	ids, seen, tabs := map[string]uint64{}, map[string]string{}, []*mortalTab{w.openTab(t), w.openTab(t)}
 	for n := range 80 {
 		pause := time.Duration(w.draw(3000)) * time.Millisecond
 		if w.refuse(nil); n%40 >= 10 && n%40 < 25 {
@@ -173,17 +174,20 @@ func (w *hostileWorld) edit(t *testing.T) map[string]uint64 {
 		}
 		edit, key := fmt.Sprint("edit ", n), fmt.Sprint(w.draw(6))
 		ops := []client.Op{{Kind: client.OpAppend, Key: "{g}diary", Value: []byte(edit)}}
+		var checks []client.Check
 		switch w.draw(6) {
 		case 0:
 			ops = append(ops, client.Op{Kind: client.OpAdd, Key: "{g}stock", Amount: -1, Min: new(int64)})
 		case 1:
 			ops = append(ops, client.Op{Kind: client.OpDelete, Key: "{g}" + []string{key, key, "stock"}[w.draw(3)]})
 		case 2, 3:
-			ops = []client.Op{put(key, edit)}
+			shown, _, _ := tabs[i].copy.Get("{g}" + key)
+			ops, seen[edit] = []client.Op{put(key, edit)}, string(shown.Value)
+			checks = []client.Check{{Key: ops[0].Key, Version: &shown.Version}}
 		case 4:
-			w.other(t, put(key, "another's"))
+			w.other(t, put(key, "another's "+edit))
 		}
-		ids[edit], _ = tabs[i].copy.Queue(client.Txn{Ops: ops})
+		ids[edit], _ = tabs[i].copy.Queue(client.Txn{Checks: checks, Ops: ops})
 		if diary, _, err := tabs[i].copy.Get("{g}diary"); err == nil {
 			require.LessOrEqual(t, diary.Number, int64(n+1))
 		}
@@ -193,5 +197,5 @@ func (w *hostileWorld) edit(t *testing.T) map[string]uint64 {
 			c.tidy()
 		}
 	}
-	return ids
+	return ids, seen
 }

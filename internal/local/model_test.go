@@ -32,7 +32,9 @@ type modelRing struct {
 	changed map[string]uint64
 	stamp   uint64
 	// applied counts the ops that have been applied, by their values.
-	applied  map[string]int
+	applied map[string]int
+	// replaced has what each value was put over.
+	replaced map[string]string
 	refusal  error
 	pageKeys int
 	news     chan struct{}
@@ -40,7 +42,7 @@ type modelRing struct {
 }
 
 func newModelRing() *modelRing {
-	return &modelRing{keys: map[string]client.Result{}, changed: map[string]uint64{}, applied: map[string]int{}, stamp: 1, pageKeys: 1000, news: make(chan struct{})}
+	return &modelRing{keys: map[string]client.Result{}, changed: map[string]uint64{}, applied: map[string]int{}, replaced: map[string]string{}, stamp: 1, pageKeys: 1000, news: make(chan struct{})}
 }
 
 func (m *modelRing) refuse(err error) {
@@ -70,7 +72,7 @@ func (m *modelRing) run(txn client.Txn) (reply client.Reply, err error) {
 			return reply, client.Errorf(client.CodeCheckFailed, "check %d: it fails", i)
 		}
 	}
-	draft := map[string]client.Result{}
+	draft, replaced := map[string]client.Result{}, map[string]string{}
 	for i, op := range txn.Ops {
 		got, drafted := draft[op.Key]
 		if !drafted {
@@ -79,6 +81,7 @@ func (m *modelRing) run(txn client.Txn) (reply client.Reply, err error) {
 		version := m.stamp + uint64(i)
 		switch op.Kind {
 		case client.OpPut:
+			replaced[string(op.Value)] = string(got.Value)
 			got = client.Result{Found: true, Kind: client.KindValue, Value: op.Value, Version: version}
 		case client.OpDelete:
 			got = client.Result{}
@@ -93,6 +96,7 @@ func (m *modelRing) run(txn client.Txn) (reply client.Reply, err error) {
 			draft[op.Key] = got
 		}
 	}
+	maps.Copy(m.replaced, replaced)
 	for i, op := range txn.Ops {
 		if op.Kind != client.OpGet {
 			m.keys[op.Key], m.changed[op.Key] = draft[op.Key], m.stamp+uint64(i)

@@ -132,6 +132,18 @@ func (o *outbox) land(l *landing) {
 	o.recent = o.recent[max(0, len(o.recent)-maxRecent):]
 }
 
+// versionAfter is the provisional version of the key of one of its ops.
+func (w *write) versionAfter(op int) uint64 {
+	version := provisional | w.id<<placeBits
+	if checksKey(w.assumes, w.txn.Ops[op].Key) {
+		version |= assumed
+	}
+	for i := range op {
+		version += client.VersionsTaken(&w.txn.Ops[i])
+	}
+	return version
+}
+
 // resolve gives a write the real versions in place of the provisional ones of some saved writes. Any other stays, and fails.
 func (w *write) resolve(saved []savedAt) {
 	for _, checks := range [][]client.Check{w.txn.Checks, w.assumes} {

@@ -10,12 +10,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 )
 
-const (
-	// maxFlightBytes bounds the values of writes that go together.
-	maxFlightBytes = 256 << 10
-	// maxTimeouts bounds how many of the client's timeouts a sending gets. Each gets one more than the last, for a slow line's sake.
-	maxTimeouts = 24
-)
+// maxTimeouts bounds how many of the client's timeouts a sending gets. Each gets one more than the last, for a slow line's sake.
+const maxTimeouts = 24
 
 // sender is one tab's run through the waiting writes. Others may run at the same time.
 type sender struct {
@@ -218,41 +214,6 @@ func (s *sender) within(now standing, decide func() *event) (uint64, error) {
 		}
 		return decide(), nil
 	})
-}
-
-// together gives the id of the last of the first writes that can go as one transaction, in which all checks come before any op.
-func together(writes []write) uint64 {
-	written := map[string]bool{}
-	steps, bytes := 1, 0 // the marker's
-	for n, w := range writes {
-		apart := slices.ContainsFunc(w.txn.Checks, func(check client.Check) bool { return written[check.Key] })
-		for _, op := range w.txn.Ops {
-			written[op.Key], bytes = true, bytes+len(op.Value)
-		}
-		pays := written[""] // a payment has no key, and a member's transaction only one payee
-		if steps += keysOf(&w.txn); n > 0 && (apart || pays || steps > client.MaxTxnKeys || bytes > maxFlightBytes) {
-			return writes[n-1].id
-		}
-	}
-	return writes[len(writes)-1].id
-}
-
-// keysOf counts a key once for each of its ops, and once more if it is only checked.
-func keysOf(t *client.Txn) int {
-	keys := len(t.Ops)
-	for _, check := range t.Checks {
-		if !slices.ContainsFunc(t.Ops, func(op client.Op) bool { return op.Key == check.Key }) {
-			keys++
-		}
-	}
-	return keys
-}
-
-func joined(writes []write) (all client.Txn) {
-	for _, w := range writes {
-		all.Checks, all.Ops = append(all.Checks, w.txn.Checks...), append(all.Ops, w.txn.Ops...)
-	}
-	return all
 }
 
 // isRefusal reports whether the ring, or the client, has said no to this sending for good.

@@ -29,7 +29,6 @@ func (c *Copy) overlaid() (*overlay, error) {
 	}
 	for o := c.overlay; o.next < len(c.log.writes); o.next++ {
 		w := &c.log.writes[o.next]
-		version := provisional | w.id<<placeBits
 		for i := 0; w.id > c.log.through && i < len(w.txn.Ops); i++ {
 			if op := &w.txn.Ops[i]; op.Kind != client.OpPay {
 				r, err := c.rowIn(o, op.Key)
@@ -40,13 +39,8 @@ func (c *Copy) overlaid() (*overlay, error) {
 				if _, known := o.rows[op.Key]; !known {
 					o.sorted = nil
 				}
-				shown := version
-				if checksKey(w.assumes, op.Key) {
-					shown |= assumed
-				}
-				o.rows[op.Key] = overlaid{after(r.row, op, shown, c.ring.Self), o.next >= c.log.saved}
+				o.rows[op.Key] = overlaid{after(r.row, op, w.versionAfter(i), c.ring.Self), o.next >= c.log.saved}
 			}
-			version += client.VersionsTaken(&w.txn.Ops[i])
 		}
 	}
 	return c.overlay, nil
