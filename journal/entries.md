@@ -1,12 +1,11 @@
 # Entries, and dating a first write
 
-A design. Only its model is built.
-
 ## The problem
 
-Pages on mobile links send 1.7% of all writes, so their usual first write is the p99. It takes about 750 ms in the simulator
-([first contacts in wide arcs](life-before-a-transfer.md#seeds-that-hold-nothing)), and the goal is 700. A page opens a seed's door, the seed fetches the arc's proof and time,
-and only then does the page sign and send. A throw-away prototype sent the signed write in the first packet to two *entries*, public peers that know every coordinator.
+First contacts are 11% of the target's writes. Pages on mobile links send 1.7%, so their usual first write is the p99. On 64 hosts a typical first write took 766 ms where a running client's took 383, and a page's first read 732.
+A client asked its seeds for addresses, and then holders for the proof: two hops, and for a page two doors in a row. Seeds knew an arc only once they had looked it up, which takes half an hour for 1,024.
+
+A throw-away prototype sent the signed write in the first packet to two *entries*, public peers that know every coordinator.
 It reached 623 ms on 1,024 arcs, but 200 ms of its gain came from dating that write by the device's own clock.
 
 ## No safe form of that exists
@@ -17,39 +16,78 @@ Lasting ids stop it from applying twice, but not from applying late. `models/dat
 
 So a write must name something that the ring made lately, and a device that has nothing must fetch it before it signs. The write cannot ride in the first packet.
 
-| Device | What dates its first write | Trips before it signs |
+So entries pass on only reads. A device that can date a write has had a certificate from the arc, and so knows whom to send it to.
+
+## How old a stored certificate may be
+
+This file once said that 18 minutes were enough, if the device's clock agreed. **That was wrong.** They keep a write from applying twice, but a clock that is 15 minutes fast agrees with a certificate that is new, and a liar could land that write 15 minutes late.
+What bounds lateness is that an attempt ends within 50 s of a certified time: 20 s of drift, and a life of 30. An attempt with the default timeout lives for 5 s, so its certificate may be 45 s old under the same bound. That is the only change to dating.
+A write across arcs still needs a block under 10 s old, [to show life](life-before-a-transfer.md).
+
+| How an entry has a certificate | At 1,024 arcs | Verdict |
 |---|---|---|
-| ran before, since its last boot | a stored certified time, counted on by the boot's monotonic clock. That can only be too early, which is refused and costs a retry | 0 |
-| has only its file, or is a page | a certificate that the entry has at hand | 1, or a door's 2 |
+| Every entry keeps every arc's fresh | 35 kB/s and 15 ms/s of signatures each, even when no client comes | Rejected, by arithmetic |
+| Another arc's time stands in | nothing | Rejected: a lying coordinator there and a fast clock would widen the minute |
+| **It keeps what it last fetched** | one fetch for each visit | Chosen. At 40,000 peers about 60% of first writes should find one at one of their entries, by arithmetic on the apps' sizes. That was not measured |
 
-Reads need no date, so they can ride in the first packet.
+## What was built
 
-## What entries can still gain
+[The design](../docs/design/entries.md) has the rules. `ringlab sim experiments/first-contacts/devices.json --load 0.15 --seed 41`, in the storm, one run each, in ms. Most of its requests are first contacts.
 
-An entry keeps each arc's proof and a recent certificate, answers with them at once, and opens its link to the coordinator meanwhile. By arithmetic, at 135 ms from a mobile link,
-85 between peers and 190 among the voters:
-
-| First write, mobile | Today | Entries | With the device's clock |
+| Each row adds to the last | First writes: p50; p90; p99 | First reads: p50; p99 | Page on mobile, median: read; write; transfer |
 |---|---|---|---|
-| Page | 737 | 652, or 680 if the receipt returns by the entry | 545 |
-| Phone with only its file | 595 | 545, or 460 if it then writes to the coordinator itself | 410 |
+| Before | 615; 772; 1,041 | 491; 1,216 | 777; 756; 848 |
+| Two entries, and reads that ride | 531; 752; 1,085 | 350; 901 | 450; 699; 774 |
+| 45 s, a second try at holders, and a coordinator that is its own entry | 518; 703; 998 | 340; 767 | 449; 692; 773 |
+| Three entries | 514; 692; 874 | 337; 528 | 448; 691; 761 |
+| The simulator charges what Chromium pays | 518; 717; 905 | 336; 522 | 453; 694; 840 |
+| The same entries for every arc of a transfer | 514; 696; 856 | 336; 521 | 453; 693; 771 |
 
-So 700 is within reach, by under 50 ms. A write needs a time under 20 s old today, and a transfer a block under 10 s old. No entry can keep 1,024 certificates that fresh:
-that would be 100 kB/s each. Any certified time within 18 minutes is enough for safety if the device's clock agrees with it, so the 20 s should go first. A transfer would still wait for the entry's fetch.
+Two entries were the plan, and left the tail worse than before: in a storm both are dead too often, or lose their first packets. Three cost a third proof and a third copy of the read, and still make four handshakes where there were six.
 
 ## The table
 
-| Rule | Why |
+The earlier design had coordinators post, and believed a post only from a voter of a cohort that the entry had proved. That needs every arc's proof first: 4 MB and 2 s of CPU for each public peer. A first visit fetches the proof anyway,
+so the table needs only addresses, and a signer's position is the one thing that it can check with no proof. `TestLiarsCannotSpoilTheTable` has a fifth of the peers hide posts and claim the whole ring.
+
+| Which posts count for an arc | Answers that name the coordinator |
 |---|---|
-| A post names an arc, its cohort, term and coordinator, and is signed by that coordinator | a relay cannot alter it |
-| It counts only if the signer votes in the cohort that the entry's own directory has proved | stronger than being near the arc. A post for an unknown cohort only sets off one paced lookup |
-| One post is kept for each signer, and an entry takes the highest term that has not failed it | six liars can cost six tries, once each, and cannot push the true post out |
-| A request that a post's peer does not answer drops the post | a dead coordinator does not linger |
+| The newest three of the nearest five | some named no holder at all, since a liar's post is always the newest |
+| Most of the nearest five, if each liar names itself | 100% |
+| The same, if all name one false coordinator | 31% |
+| **Most of the nearest three,** against those liars | 88%, and every answer names a holder |
 
-It is not built. On 64 arcs a directory that every public peer fills gave most pages their fetch, and mending stale records at once added nothing.
-On 1,024 arcs the directory takes half an hour to fill, and a record is refreshed about as seldom, so the table should be measured there first.
+Gossip can be slow. The holder that an entry asks for a certificate says who coordinates, so a stale post costs a read one trip between peers, and a write nothing.
+Entries first asked any holder, and a standby's old certificate then cost a write one trip more. Now only voters post and are asked.
 
-Forwarding is charged to the sender's card, an unproved address gets no more than it sent, and each device draws its own two entries from what its seeds name.
+## Real doors
+
+`go run ./experiments/firstbytes`: Chromium 156 at a round trip of 135 ms, medians of seven.
+
+| Trial | ms to each door's answer |
+|---|---|
+| One door, with up to 3 kB in the URL and 16 kB in the answer | 278 to 287 |
+| Its first packets are lost | 717 |
+| Six doors at once | 279, 291, 311, 352, 434, 564 |
+
+Chromium holds each dial back twice as long as the last, and the simulator did not know that. It now charges it, and 440 ms for the loss where it charged TCP's second. It still gives a door TCP's first window, which is less than a real one's.
+So a page should open few doors, and a handshake now has room for 32 kB, so that a transfer's arcs share three.
+
+`experiments/browser/run.sh 2 0 --cohort 4 --standbys 0 --arc-peers 2` is 80 ms from a ring whose peers are no distance apart. It ran once for each build, on a busy machine. Firefox was not tried.
+
+| ms, before and after | Go | Chromium, WebTransport | Chromium, WebSocket | Node |
+|---|---|---|---|---|
+| First read, less the module's start; two samples | 254; 89 | 483; 274 | 555; 260 | 558; 288 |
+| First write; median of ten | | 349; 287 | 308; 278 | 360; 284 |
+
+## What stands in the way
+
+- **A page's first write takes three of its own round trips,** one between peers and the voters' two: 680 ms on a mobile link, and 765 if its entry must fetch. Only an unsafe date would shorten that.
+- **A quiet arc has no recent block,** so a transfer there waits for a probe. That is most of the tail at 1,024 arcs, where the simulated load is a hundredth of the target's for each arc. An entry could start the probe one trip sooner.
+- **A large app's new devices all begin at its file's 16 peers,** or the lab's 8. Each serves about 30 a second in full, and gives the rest directions. The target's largest app has 1,600 a second. Its file needs more peers, chosen by the arc so that their certificates stay fresh.
+- **A device that has run before still takes four round trips to write.** A stored time would need a clock that counts from boot, and would serve for only 18 minutes. Sessions are not resumed, and stored proofs are checked again in each run.
+- **A first contact costs its client 8.6 ms of CPU,** from 14.4, with the lab's own work (`ringlab run experiments/first-contacts/cpu.json --load 0.3 --seed 71`, one run each). Faster key agreement is part of that gain. Signatures are 23% of what is left, and handshakes 20%.
+- **A running client learns of a dead coordinator only by its silence.** A copy to the next voter was not built, since it would double an idle client's handshakes.
 
 ## Writes that land late
 
@@ -62,6 +100,15 @@ An attempt names a certified height, and a voter refuses it a minute after it ha
 | An attempt that names the newest height is taken, however long the arc was idle | holds |
 | The height comes from the entry unproved; a restarted voter counts from its restart; a voter counts from the named block itself | each refuted |
 
-The model has no handoff, no second arc, and no blocks in flight. It does not show that honest voters agree in time: a coordinator must drop an attempt well before they refuse it.
-The rule's cost is that every write needs a height under a minute old, so an idle client pays a round trip, and an entry's stored certificate must be that fresh.
-**That conflicts with the 18 minutes above.** Either PC9 stays open, or entries fetch, and a page stays at 737. This choice comes before any code, and nobody else has tried to break the model.
+The model has no handoff, no second arc, and no blocks in flight. A lapse of some minutes would let an entry's stored height serve, but no client can count a height on.
+Every client that had left an arc alone for that long would pay a round trip, and among 1,024 arcs that is most small apps' writes. Voters that have restarted would also refuse blocks that an honest coordinator makes, which is how earlier fixes stopped arcs.
+
+`models/steady.pml` has another rule. Each block carries a second time, which must keep up with each voter's monotonic clock and answers to no wall clock. Deadlines go by that, and a sender counts it on as it does today's.
+
+| Result | |
+|---|---|
+| With one liar of four and a certificate of any age, an attempt lands within its life and the slack, or as much later as one restarted voter has lost | holds, in 1.3 million states |
+| The slack is counted from each block; the entry says how old its block is; a restart costs nothing | each refuted |
+
+It would end the 45 s too, since no device's clock takes part. The model says nothing of liveness: a coordinator that has just restarted needs the voters' counts, and a liar that runs the time too fast makes every attempt late.
+Nobody else has tried to break either model. **Neither is built, and PC9 stays open.**

@@ -39,6 +39,7 @@ The planted faults and the simulator's whole suites never ended on either rule. 
 **Rejected, on paper.** A larger step may be the end of a leap. A voter that ran on from it would take blocks that are years ahead.
 
 **To try.** An attempt could name a recent height of each arc, and voters refuse it a minute after they passed that, by their monotonic clocks. That changes the request's format, and costs an idle client a round trip.
+[A second time in each block](../entries.md#writes-that-land-late), which only monotonic clocks move, would cost none.
 
 **Tests.** `TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack` and `TestNoWriteLandsMinutesLateUnderACoordinatorThatHoldsTimeBack` show what is left. `TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock` and `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` failed before.
 
