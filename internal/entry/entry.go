@@ -25,7 +25,9 @@ import (
 const (
 	maxSights = 4096
 	// A sight is fetched again when it is asked for after sightGap, and is not shown at all after sightLife.
-	sightGap  = 2 * time.Second
+	// Within quietGap, that its certificate is old only means that the arc is quiet.
+	quietGap  = time.Second
+	sightGap  = 8 * time.Second
 	sightLife = time.Minute
 	// named is how many holders a client is given, if it must ask them itself.
 	named = 1 + perCell

@@ -49,14 +49,18 @@ func (v *visit) proceed() {
 	holders := e.holders(at)
 	cohort, s := e.sightAt(at)
 	now := e.Host.Elapsed()
-	recent := s != nil && now-s.heardAt < sightGap
-	if !recent && (s == nil || now-s.askedAt > e.Peer.Patience()) {
+	age := sightLife
+	if s != nil {
+		age = now - s.heardAt
+	}
+	dates := age < quietGap || s != nil && s.cert != nil && s.cert.Vote.RunTime() > v.lookup.Since
+	if (age >= sightGap || !dates) && (s == nil || now-s.askedAt > e.Peer.Patience()) {
 		if v.fetch(holders); s != nil {
 			s.askedAt = now
 		}
 	}
 	switch {
-	case recent, s != nil && v.read == nil && s.cert != nil && s.cert.Vote.RunTime() > v.lookup.Since:
+	case dates && (v.read == nil || age < sightGap):
 		v.show(e.located(v.lookup, cohort, s), s.coordinator(cohort))
 	case len(holders) > 0:
 		v.approach(holders[0])
@@ -86,14 +90,18 @@ func (v *visit) ask(holder wire.Hint) {
 // askAgain forgets a sight whose holder was silent, since its addresses may have been lies, and tries those in the table.
 func (v *visit) askAgain() {
 	e, at := v.entry, v.lookup.Position
-	if cohort := e.Directory.At(at); cohort != nil {
-		e.sights.Remove(cohort.ID)
-	}
+	v.forgetSight()
 	holders := e.holders(at)
 	for _, holder := range holders[:min(len(holders), named)] {
 		v.ask(holder)
 	}
 	v.wait(1, v.giveUp)
+}
+
+func (v *visit) forgetSight() {
+	if cohort := v.entry.Directory.At(v.lookup.Position); cohort != nil {
+		v.entry.sights.Remove(cohort.ID)
+	}
 }
 
 func (s *sight) coordinator(cohort *lineage.Proved) wire.Hint {
@@ -173,6 +181,9 @@ func (e *Entry) bringBack(from wire.Key, m wire.Message) {
 				v.reply = declining(v.query)
 			}
 		}
+		if _, refused := v.reply.(*wire.Refusal); refused && v.shown {
+			v.forgetSight() // another may coordinate by now
+		}
 		if v.shown && v.reply != nil {
 			v.finish(v.reply)
 		}
@@ -188,6 +199,7 @@ func (v *visit) giveUp() {
 	case v.answer == nil:
 		v.end()
 	case v.shown:
+		v.forgetSight() // its coordinator is silent
 		v.finish(declining(v.query))
 	default:
 		v.finish(v.entry.directions(v.lookup.Position))
