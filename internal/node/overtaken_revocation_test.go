@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -122,9 +123,31 @@ func TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation(t *
 
 func TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FQ1", "the revoked key read") {
-		return
-	}
 	r := revokeDuringACut(t, true)
 	r.expectNoRead()
+}
+
+func TestACoordinatorThatLacksARevocationServesOthersAndNotTheRevoked(t *testing.T) {
+	t.Parallel()
+	r := revokeDuringACut(t, true)
+	other := r.NewApp("other")
+	at, key := r.app.Position(r.confirmed), "k"
+	for r.Arc(at).Arc != r.Arc(other.Position(key)).Arc {
+		key += "k"
+	}
+	for tries := 0; r.Coordinator(at) != r.shared; tries++ {
+		require.Less(t, tries, 12, "set-up: the role never fell to that voter")
+		heal := r.Partition(r.Coordinator(at).Host)
+		require.NoError(t, other.Put(key, "v"))
+		heal()
+		r.Run(5 * time.Second)
+	}
+	r.expectNoRead()
+	r.through(r.shared).Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: r.confirmed}}})
+	for range 10 {
+		read := other.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: key}}})
+		_, err := read.Wait()
+		require.NoError(t, err)
+		require.Less(t, read.Took, time.Second)
+	}
 }

@@ -49,6 +49,7 @@ type Server struct {
 	signed    debts[wire.Key]
 	largeGets largeGets
 	escort    escort
+	cards     cards
 	// displaced is clients whose reads were dropped with a term.
 	displaced []host.Addr
 	// doubtful is set by a sign that this peer's data may be wrong, which proves nothing.
@@ -65,6 +66,9 @@ func New(config Config) *Server {
 
 // Read takes a client's queries, and reports false if this peer does not coordinate.
 func (s *Server) Read(from host.Sender, read *wire.Read) bool {
+	if !s.admits(from) {
+		return true
+	}
 	if s.QuorumLost() {
 		s.RefuseRead(from.Addr, read, roster.ErrNoQuorum)
 	}
@@ -78,7 +82,9 @@ func (s *Server) Read(from host.Sender, read *wire.Read) bool {
 
 // OnBallot counts a voter's signature of one of this peer's rounds.
 func (s *Server) OnBallot(seat int, ballot *wire.ReadBallot) {
-	if s.lead == nil {
+	if ballot.Revoked != nil {
+		s.takeRefusal(seat, *ballot.Revoked)
+	} else if s.lead == nil {
 		s.follower.count(seat, ballot)
 	} else if s.lead.count(seat, ballot) && s.lead.Waiting() > 0 {
 		s.lead.proposer.Wake(0)

@@ -13,6 +13,8 @@ type ReadRound struct {
 	Queries []Query
 	// Check is the start of the sender's root, so that a voter can tell that its own data differs.
 	Check uint32
+	// Readers is empty unless the sender's checkpoints differ from the voters'.
+	Readers []Grant
 }
 
 // ReadBallot is one voter's signature of the ReadVote for a ReadRound.
@@ -20,6 +22,10 @@ type ReadBallot struct {
 	Cohort    Hash
 	ID        uint64
 	Signature Signature
+	// Fingerprint is that of the voter's checkpoints.
+	Fingerprint uint32
+	// Revoked is set instead, to a key among the round's Readers.
+	Revoked *Key
 }
 
 func (m *ReadRound) about() Hash  { return m.Cohort }

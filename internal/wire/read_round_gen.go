@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadBallot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -26,6 +26,16 @@ func (z *ReadBallot) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
 		return
+	}
+	o = msgp.AppendUint32(o, z.Fingerprint)
+	if z.Revoked == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Revoked.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
 	}
 	return
 }
@@ -38,8 +48,8 @@ func (z *ReadBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -57,21 +67,47 @@ func (z *ReadBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signature")
 		return
 	}
+	z.Fingerprint, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fingerprint")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Revoked = nil
+	} else {
+		if z.Revoked == nil {
+			z.Revoked = new(Key)
+		}
+		bts, err = z.Revoked.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revoked")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadBallot) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize() + msgp.Uint32Size
+	if z.Revoked == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Revoked.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRound) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -88,6 +124,14 @@ func (z *ReadRound) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.Check)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Readers)))
+	for za0002 := range z.Readers {
+		o, err = z.Readers[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Readers", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -99,8 +143,8 @@ func (z *ReadRound) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -145,6 +189,28 @@ func (z *ReadRound) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Check")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Readers")
+		return
+	}
+	if zb0003 > z2e297029limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Readers) >= int(zb0003) {
+		z.Readers = (z.Readers)[:zb0003]
+	} else {
+		z.Readers = make([]Grant, zb0003)
+	}
+	for za0002 := range z.Readers {
+		bts, err = z.Readers[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Readers", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -155,6 +221,9 @@ func (z *ReadRound) Msgsize() (s int) {
 	for za0001 := range z.Queries {
 		s += z.Queries[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Readers {
+		s += z.Readers[za0002].Msgsize()
+	}
 	return
 }

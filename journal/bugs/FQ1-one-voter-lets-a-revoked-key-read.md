@@ -1,6 +1,6 @@
 # FQ1: one voter that lacks a revocation lets the revoked key read its arc
 
-**Open.** A revoked key can read an arc that has confirmed its revocation, through any one voter that lacks it, or a holder that lies. An honest voter can lack it for good if a raised threshold overtook the revocation, until another steward repeats that. The key cannot write there.
+**Fixed,** but for a holder that lies, which has the sealed records anyway. A revoked key could read an arc that has confirmed its revocation, through any one voter that lacks it, or a holder that lies. An honest voter can lack it for good if a raised threshold overtook the revocation, until another steward repeats that. The key cannot write there.
 
 **Concerns** security.
 
@@ -10,6 +10,9 @@
 
 **Why it counts.** The manual promises `denied` only once the key meets a peer that knows, and this client meets none. But a super-majority that knows lets the read through, and `revoke` does not name this arc among those that may still obey the key.
 
-**To try.** A round could name its gatherer's checkpoints by their fingerprint, and a voter with others ask for the readers' cards before it signs. More than f objections must then drop that reader alone, or it would spoil everybody's rounds. That changes the protocol, and does nothing against a holder that lies, which has the sealed records anyway. No fix was attempted.
+**Fix.** Each ballot has the fingerprint of its voter's checkpoints. While more than f differ from the gatherer's, it answers only rounds that list their readers' cards, and a voter that finds one revoked names it and does not sign.
+Once more than f have named a key, the gatherer ignores its reads. Cards in every round would have cost each reader 300 bytes to 18 voters.
 
-**Tests.** `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` is marked, and has no liar. In its control, `TestARevocationDuringACutBindsEveryArcOnceItHeals`, the same voter takes the revocation and the read fails.
+**Cost.** Six bytes in a ballot. When a checkpoint spreads, the rounds in flight are sent again after their timeout.
+
+**Tests.** `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` has no liar, and `TestACoordinatorThatLacksARevocationServesOthersAndNotTheRevoked` has that voter coordinate. In its control, `TestARevocationDuringACutBindsEveryArcOnceItHeals`, the same voter takes the revocation and the read fails.
