@@ -48,10 +48,11 @@ func TestFrozenRulesRefuseAnEntryWithItsSignersWord(t *testing.T) {
 	for rules := uint32(3); rules < lineage.LiveRules; rules++ {
 		h := rostertest.New(t, 0)
 		h.Cohort.Rules = rules
-		worded := h.Put(1, 10)
-		worded.Signed.Last = new(wire.Arc)
-		block := &wire.Block{Height: 1, Entries: []wire.Entry{worded}}
-		_, err := h.Log.RunFetched(safety.HashBlock(block), h.Log.Root(), new(int))
-		require.ErrorIs(t, err, legacy.ErrNewerEntry, "rules %d", rules)
+		worded, locked := h.Put(1, 10), h.Put(1, 10)
+		worded.Signed.Words, locked.Signed.Txns[0].Hashlocks = make([]wire.Word, 1), make([]wire.ID, 2)
+		for _, entry := range []wire.Entry{worded, locked} {
+			_, err := h.Log.RunFetched(safety.HashBlock(&wire.Block{Height: 1, Entries: []wire.Entry{entry}}), h.Log.Root(), new(int))
+			require.ErrorIs(t, err, legacy.ErrNewerEntry, "rules %d", rules)
+		}
 	}
 }

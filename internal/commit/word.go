@@ -78,18 +78,28 @@ func (r *run) succeed(outcome Outcome, resolving *resolution) {
 	r.timer = r.host.After(0, func() { r.finish(outcome) })
 }
 
-// takeBack asks the arcs to say no, once one has said yes, and reports whether it could. If a finisher has made a yes
-// firm meanwhile, the attempt goes on as a finisher's does.
+// takeBack asks the arcs to say no, and reports whether it could. If a finisher has made a yes firm meanwhile, the attempt goes on as a finisher's does.
 func (a *attempt) takeBack() bool {
-	if a.secrets == nil || a.vouched != 0 || !slices.ContainsFunc(a.positions, a.hasYes) || a.unsuited != nil {
+	if a.secrets == nil || a.vouched != 0 || a.unsuited != nil {
 		return false
 	}
 	a.stop()
-	a.retraction = []wire.Word{{Body: resultOf(&a.votes[0]).Ticket.Body, Secrets: a.secrets[:1]}}
+	a.retraction = []wire.Word{{Body: a.signed.Txns[0].Hash(), Secrets: a.secrets[:1]}}
 	a.secrets, a.signs, a.votes = nil, a.votes, nil
 	a.canvass.start(a.host, a.post, a, a.positions)
 	a.sent = true
 	return true
+}
+
+// abandon ends an attempt that nobody waits for any more. A vote that is still queued would leave its keys to the finishers,
+// and other calls would time out behind them in turn. So would a word whose answer nobody carried to the other arcs.
+func (a *attempt) abandon() {
+	sent := a.sent || slices.ContainsFunc(a.silent(), func(p courier.Progress) bool { return p.Sent })
+	if a.abandoned = a.retraction != nil || sent && a.takeBack(); a.abandoned || a.vouched != 0 || !txn.Writes(&a.signed.Txns[0]) {
+		a.windDown()
+	} else {
+		a.stop()
+	}
 }
 
 // isSign reports whether a result only shows that its arc has answered. That makes other arcs' yeses firm.
@@ -101,7 +111,7 @@ func (a *attempt) isSign(verdict wire.Verdict) bool {
 // takeBackIfStalled follows a silence. Each time it waits longer, so that a slow arc still gets to answer.
 func (r *run) takeBackIfStalled(silent []courier.Progress) {
 	a, troubled := r.attempt, func(p courier.Progress) bool { return r.health.troubled[p.Arc] }
-	if a == nil || !slices.ContainsFunc(silent, troubled) {
+	if a == nil || !slices.ContainsFunc(a.positions, a.hasYes) || !slices.ContainsFunc(silent, troubled) {
 		return
 	}
 	if r.host.Elapsed()-a.began >= 2*(a.firstVote+time.Duration(r.takenBack)*slowAfter) && a.takeBack() {

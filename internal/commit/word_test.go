@@ -188,6 +188,33 @@ func TestASlowArcsYesIsTakenBackThoughTheOtherArcIsOut(t *testing.T) {
 	require.EqualValues(t, 1000, w.balance(x))
 }
 
+func TestACallThatTimesOutTakesBackVotesThatAreStillQueued(t *testing.T) {
+	w, d, x, y := bank(t)
+	for _, a := range w.arcs {
+		a.alarm.Close()
+	}
+	d.health.heard[w.arcs[0].Arc.Arc], d.health.heard[w.arcs[1].Arc.Arc] = w.now, w.now
+	require.Equal(t, Unknown, w.await(d, wire.ID{2}, 200*time.Millisecond, transfer(x, y, 30)...).Code)
+	w.pass(100 * time.Millisecond)
+	for _, a := range w.arcs {
+		w.propose(a)
+	}
+	require.Zero(t, w.intents())
+	require.Equal(t, 2, w.verdicts[wire.VerdictRetry])
+}
+
+func TestACallThatTimesOutAfterItsWordStillResolves(t *testing.T) {
+	w, _, x, busy := bank(t)
+	w.makeBusy(busy)
+	d := w.cutAfter(w.arcs[1], func(entry wire.Entry) bool { return isVote(entry) && hasWord(entry) })
+	w.arcs[0].finisher.Stop()
+	require.Equal(t, Unknown, w.await(d, wire.ID{2}, time.Second, transfer(x, busy, 30)...).Code)
+	require.Equal(t, 1, w.intents())
+	w.arcs[1].out = false
+	w.pass(time.Second)
+	require.EqualValues(t, 970, w.balance(x))
+}
+
 func TestNoWordRestsOnASignOfLifeFromBeforeALongWait(t *testing.T) {
 	w, d, x, busy := bank(t)
 	w.makeBusy(busy)

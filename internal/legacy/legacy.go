@@ -54,7 +54,7 @@ func Check(layer *kv.Layer, at Context, entries []wire.Entry) (Effect, error) {
 // isNewer clears the fields that these rules had, so that it finds any which is added later.
 func isNewer(e wire.Entry) bool {
 	for i := range e.Signed.Txns {
-		if slices.ContainsFunc(e.Signed.Txns[i].Ops, func(op wire.Op) bool { return op.Apart != 0 }) {
+		if t := &e.Signed.Txns[i]; len(t.Hashlocks) > 0 || slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Apart != 0 }) {
 			return true
 		}
 	}

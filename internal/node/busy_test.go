@@ -29,6 +29,9 @@ func (w *world) keepReading(rates map[string]int, keys ...string) {
 // verdictsOf runs a transaction, and gives what the arcs of two keys voted.
 func (w *world) verdictsOf(app *simring.App, a, b string, more ...client.Op) (verdicts [2]wire.Verdict) {
 	w.pass = func(_, to *sim.Host, m wire.Message) bool {
+		if shortcut, ok := m.(*wire.Shortcut); ok && shortcut.Certified != nil { // the last arc would then vote before its client asks
+			return false
+		}
 		if receipt, ok := m.(*wire.Receipt); ok && to == app.Host {
 			for i, key := range []string{a, b} {
 				if result := &receipt.Results[0].Result; result.Ticket.Step == wire.StepVote && result.Arc.Contains(app.Position(key)) {
@@ -88,9 +91,7 @@ func TestCoordinatorsFinishATransferBetweenThemselves(t *testing.T) {
 			w, a, b := acquainted(t)
 			w.keepReading(map[string]int{b: reads}, b)
 			w.pass = func(_, to *sim.Host, _ wire.Message) bool { return to != w.app.Host }
-			transfer := addToBoth(a, b)
-			transfer.NeedsReceipt = true // or its arcs would await its word
-			call := w.app.Go(transfer)
+			call := w.app.Go(citing(addToBoth(a, b)))
 			w.Run(10 * time.Millisecond)
 			call.Cancel()
 			w.Run(500 * time.Millisecond)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -45,7 +46,7 @@ func TestAVoterAsksWhichCohortAProposalNames(t *testing.T) {
 	}
 	w.counters(a, b)
 	for range 3 {
-		call := w.app.Go(addToBoth(a, b))
+		call := w.app.Go(citing(addToBoth(a, b)))
 		_, err := call.Wait()
 		require.NoError(t, err)
 		require.Less(t, call.Took, 600*time.Millisecond)
@@ -53,4 +54,10 @@ func TestAVoterAsksWhichCohortAProposalNames(t *testing.T) {
 	}
 	require.NotZero(t, asked)
 	require.Equal(t, terms, w.arc(a).Term+w.arc(b).Term)
+}
+
+// citing has a transaction's arcs shown each other's certificates, and not its signer's word.
+func citing(txn client.Txn) client.Txn {
+	txn.NeedsReceipt = true
+	return txn
 }

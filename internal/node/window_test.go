@@ -191,7 +191,7 @@ func TestAVoterAsksForWhatAProposalOnlyNames(t *testing.T) {
 			}
 			w.counters(a, b)
 			for range 3 {
-				call := w.app.Go(addToBoth(a, b))
+				call := w.app.Go(citing(addToBoth(a, b)))
 				_, err := call.Wait()
 				require.NoError(t, err)
 				require.Less(t, call.Took, 600*time.Millisecond)

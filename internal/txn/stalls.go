@@ -10,6 +10,8 @@ import (
 // stallWaits is how many times drainWait a stall is remembered.
 const stallWaits = 8
 
+const stuckAfter = 3 * drainWait
+
 // stalls is the keys where one older intent has lately kept votes waiting for nearly all of drainWait. Its other arc is out, or
 // does not tell of deadlocks. Votes across arcs are refused there at once, or their own intents would spread the stall to other keys.
 type stalls struct {
@@ -26,25 +28,25 @@ func (s *stalls) beginBlock(now time.Duration) *stalls {
 	if s.now = now; s.found == nil {
 		s.met, s.found = map[wire.Hash]meetings{}, map[wire.Name]time.Duration{}
 	}
-	maps.DeleteFunc(s.met, func(_ wire.Hash, m meetings) bool { return now-m.last > drainWait*2 })
+	maps.DeleteFunc(s.met, func(_ wire.Hash, m meetings) bool { return now-m.last > stuckAfter })
 	maps.DeleteFunc(s.found, func(_ wire.Name, at time.Duration) bool { return now-at > stallWaits*drainWait })
 	return s
 }
 
-// lasts notes that an intent is in the way, and reports whether it has been for nearly all of drainWait.
-func (s *stalls) lasts(held *wire.Lock) bool {
+// meet notes that an intent is in the way, and gives how long it has been.
+func (s *stalls) meet(held *wire.Lock) time.Duration {
 	m, seen := s.met[held.Body]
 	if !seen {
 		m.first = s.now
 	}
 	s.met[held.Body] = meetings{m.first, s.now}
-	return s.now-m.first >= drainWait-patience/2
+	return s.now - m.first
 }
 
-// isStuck reports whether a key has such an intent. Holding others back for its readers would not free it.
+// isStuck reports whether a key has an intent that neither its signer nor a finisher has ended. Holding others back would not free it.
 func (s *stalls) isStuck(c *cell) (stuck bool) {
 	for i := range c.head.Locks {
-		stuck = s.lasts(&c.head.Locks[i]) || stuck
+		stuck = s.meet(&c.head.Locks[i]) >= stuckAfter || stuck
 	}
 	return stuck
 }
@@ -57,7 +59,7 @@ func (s *stalls) meets(p *part) (stalled bool) {
 			if !older(held, &c.want) {
 				return
 			}
-			if s.lasts(held) {
+			if s.meet(held) >= drainWait-patience/2 {
 				s.found[c.name] = s.now
 			}
 			_, found := s.found[c.name]

@@ -98,8 +98,8 @@ func TestAddsAreNotHeldForReadsOfAKeyWhoseIntentIsStuck(t *testing.T) {
 	read := a.query(get(x))
 	require.Empty(t, a.Fill(pool, 0, read))
 	require.Len(t, a.Fill(pool, 1200*time.Millisecond, read), 1)
-	require.NoError(t, pool.Add(a.Vote(a.request(add(x, 1), add(y, 1))), 2*time.Second))
-	require.Len(t, a.Fill(pool, 2*time.Second, read), 1)
+	require.NoError(t, pool.Add(a.Vote(a.request(add(x, 1), add(y, 1))), 4*time.Second))
+	require.Len(t, a.Fill(pool, 4*time.Second, read), 1)
 }
 
 // One by one, they would never leave the key free.
