@@ -9,4 +9,4 @@ The test had passed until changes to passing on a coordinator's role made that a
 
 **Cause.** `health` asks one holder of each arc, which knows only its own machine. That the voters' uplinks held the rounds up is inferred from what was planted. No fix was tried: it needs the slow arc's voters to be asked too.
 
-**Test.** `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` is marked. It is the assertion that failed, unchanged.
+**Test.** `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` is marked. Once proposals went as shards, coordinators in that ring were no longer idle, so its assertion is back in `TestWhatIsPlantedIsNamedByTheTableAndByHealth`. The marked test now builds the case: half of the peers have 0.1 Mbit/s, an arc's rounds take 1.6 s, and `health` names no cause.

@@ -26,27 +26,31 @@ import (
 )
 
 // planted is what one run adds to a well ring of four arcs: to its peers' class, to its streams, and its faults.
-type planted struct{ class, stream, faults string }
+type planted struct {
+	class, stream, faults string
+	// spared is the share of the peers that the class leaves alone.
+	spared float64
+}
 
-const (
-	plantedSeconds = 20
-	// An uplink that is busy for less than idleShare of the time is not what holds its coordinator back.
-	idleShare = 0.25
-)
+const plantedSeconds = 20
 
 var fullUplinks = planted{class: `, "link": {"rtt": "80ms", "jitter": "10ms", "up_mbit": 1}`}
 
 func (p planted) start(t *testing.T) *simrun.Run {
+	spared := ""
+	if p.spared > 0 {
+		spared = fmt.Sprintf(`, {"name": "spared", "share": %g, "capacity": "1GB"}`, p.spared)
+	}
 	s, err := scenario.Parse(fmt.Appendf(nil, `{
 		"name": "planted", "seed": 1, "peers": 32, "warmup": "4s", "duration": "%ds", "drain": "6s",
 		"ring": {"voters": 7, "standbys": 1, "arc_peers": 16},
 		"link": {"rtt": "80ms", "jitter": "10ms"},
-		"classes": [{"name": "home", "share": 1, "capacity": "1GB" %s}],
+		"classes": [{"name": "home", "share": %g, "capacity": "1GB" %s} %s],
 		"apps": {"min": 4},
 		"data": [{"name": "member", "kind": "value", "keys_per_peer": 10, "bytes": ["1KB", "2KB"]}],
 		"streams": [{"op": "put", "data": "member", "per_peer": 1}, {"op": "get", "data": "member", "per_peer": 1} %s],
 		"faults": [%s]
-	}`, plantedSeconds, p.class, p.stream, p.faults), scenario.Overrides{})
+	}`, plantedSeconds, 1-p.spared, p.class, spared, p.stream, p.faults), scenario.Overrides{})
 	require.NoError(t, err)
 	made, err := plan.New(s)
 	require.NoError(t, err)
@@ -93,9 +97,6 @@ func TestWhatIsPlantedIsNamedByTheTableAndByHealth(t *testing.T) {
 			w := judged.Windows["all"]
 			assert.Equal(t, c.want, causes(w.SlowestArcs[0].Why), "the slowest arc: %v", w.SlowestArcs)
 			assert.Equal(t, c.want, causes(w.SlowestHosts[0].Why), "the slowest host: %v", w.SlowestHosts)
-			if c.planted == fullUplinks { // the test of MS91 asks it of the very slowest
-				health.Slowest = slices.DeleteFunc(health.Slowest, func(s atlas.Standout) bool { return s.Load.Sending < idleShare })
-			}
 			require.NotEmpty(t, health.Slowest)
 			assert.Equal(t, c.want, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
 		})
@@ -104,10 +105,11 @@ func TestWhatIsPlantedIsNamedByTheTableAndByHealth(t *testing.T) {
 
 func TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "MS91", `actual  : []spent.Cause{"load"}`) {
+	if openbug.Fails(t, "MS91", `actual  : []spent.Cause(nil)`) {
 		return
 	}
-	run := fullUplinks.start(t)
+	// Peers with fast uplinks come to coordinate, and ballots fill the others'.
+	run := planted{class: `, "link": {"rtt": "80ms", "up_mbit": 0.1}`, spared: 0.5}.start(t)
 	run.Ring.Run(plantedSeconds * time.Second)
 	health := standouts(t, run)
 	assert.Equal(t, []spent.Cause{spent.Uplink}, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
