@@ -81,11 +81,12 @@ type Pacemaker struct {
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 
-	loopLag  loopLag
-	turns    []turn
-	lagging  lagging
-	silence  silence
-	transfer transfer
+	loopLag   loopLag
+	turns     []turn
+	lagging   lagging
+	silence   silence
+	transfer  transfer
+	slowLines slowLines
 }
 
 type grievance struct {

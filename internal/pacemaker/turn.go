@@ -31,6 +31,7 @@ type turn struct {
 
 // Voted follows each ballot.
 func (p *Pacemaker) Voted(b *blocklog.Block) {
+	p.weighBlock(b.Size)
 	if len(b.Entries) > 0 && b.Prior != nil && b.Round.Term == p.term && !p.Leads() {
 		overlaps := slices.ContainsFunc(p.turns, func(open turn) bool { return !open.overlaps })
 		p.turns = append(p.turns, turn{height: b.Height, since: p.Host.Elapsed(), overlaps: overlaps})

@@ -1,7 +1,7 @@
 package wire
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Heartbeat RoomAsk RoomAnswer UplinkProbe
+//msgp:tuple Heartbeat RoomAsk RoomAnswer UplinkProbe SlowLine
 
 // Heartbeat is a coordinator's sign of life, or with Ask a voter's request for one.
 type Heartbeat struct {
@@ -37,6 +37,13 @@ type UplinkProbe struct {
 	Padding Blob
 }
 
+// SlowLine is a voter's word that its uplink carries only so much, which is little for the arc's load.
+type SlowLine struct {
+	Cohort         Hash
+	BytesPerSecond uint64
+}
+
+func (m *SlowLine) about() Hash    { return m.Cohort }
 func (m *Heartbeat) about() Hash   { return m.Cohort }
 func (m *RoomAsk) about() Hash     { return m.Cohort }
 func (m *RoomAnswer) about() Hash  { return m.Cohort }
@@ -47,4 +54,5 @@ func init() {
 	register(163, &RoomAsk{})
 	register(164, &RoomAnswer{})
 	register(165, &UplinkProbe{})
+	register(110, &SlowLine{})
 }
