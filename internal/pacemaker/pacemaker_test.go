@@ -113,6 +113,14 @@ func TestAQuietArcsSilenceCountsFromWhenItIsGivenWork(t *testing.T) {
 	require.Equal(t, []int{1}, v.complaints())
 }
 
+func TestACoordinatorThatDiesAsItBeginsALongMessageIsSoonComplainedOf(t *testing.T) {
+	v := newVoter(t, 3)
+	v.hear(5*time.Second, 20*time.Millisecond)
+	v.OnHeartbeat(v.ID(0), &wire.Heartbeat{Long: 20 << 10})
+	v.Run(550 * time.Millisecond)
+	require.Equal(t, []int{1}, v.complaints())
+}
+
 func TestSilenceIsNoFaultInACoordinatorThatIs(t *testing.T) {
 	for name, history := range map[string]func(v *voter){
 		"idle": func(v *voter) {
@@ -123,7 +131,7 @@ func TestSilenceIsNoFaultInACoordinatorThatIs(t *testing.T) {
 		"new": func(v *voter) { v.hear(time.Second, 10*time.Millisecond) },
 		"sending a long message": func(v *voter) {
 			v.hear(5*time.Second, 20*time.Millisecond)
-			v.OnHeartbeat(v.ID(0), &wire.Heartbeat{Long: true})
+			v.OnHeartbeat(v.ID(0), &wire.Heartbeat{Long: 64 << 10})
 		},
 		"spreading a parcel": func(v *voter) {
 			v.hear(5*time.Second, 20*time.Millisecond)

@@ -32,8 +32,8 @@ type silence struct {
 	slowest, slowestAt time.Duration
 	// lossy is set once an answer has come late. Later ones get a third round trip, to send a lost packet again.
 	lossy bool
-	// long is set while a long message is on its way, behind which an answer would wait.
-	long bool
+	// longUntil is how long a message that was announced may be on its way, behind which an answer would wait.
+	longUntil time.Duration
 	// spreadUntil is how long the pieces of a parcel may be in its way.
 	spreadUntil time.Duration
 	// unanswered is the verdict, until the coordinator speaks again.
@@ -81,15 +81,16 @@ func (p *Pacemaker) answerTime() time.Duration {
 }
 
 func (s *silence) restart(now time.Duration) {
-	s.heard, s.given, s.asked, s.long, s.unanswered = now, 0, 0, false, false
+	s.heard, s.given, s.asked, s.longUntil, s.unanswered = now, 0, 0, 0, false
 }
 
 // askAt is when the silence becomes worth a question.
 func (s *silence) askAt() time.Duration {
+	at := s.heard + s.quiet()
 	if s.given != 0 {
-		return min(s.heard+s.quiet(), s.given+leastQuiet)
+		at = min(at, s.given+leastQuiet)
 	}
-	return s.heard + s.quiet()
+	return max(at, s.longUntil)
 }
 
 func (s *silence) quiet() time.Duration { return max(leastQuiet, quietGaps*s.gap) }
@@ -111,8 +112,8 @@ func (p *Pacemaker) Expect() {
 func (p *Pacemaker) OnHeartbeat(from wire.Key, beat *wire.Heartbeat) {
 	if beat.Ask && p.Leads() {
 		p.Send(from, &wire.Heartbeat{Cohort: p.Cohort.ID})
-	} else if beat.Long && from == p.Coordinator() {
-		p.silence.long = true
+	} else if beat.Long > 0 && from == p.Coordinator() {
+		p.silence.longUntil = p.Host.Elapsed() + p.BroadcastTime(int(min(beat.Long, wire.MaxMessageBytes)))
 	}
 }
 
@@ -126,7 +127,7 @@ func (p *Pacemaker) Spreading(from wire.Key, bytes int) {
 func (p *Pacemaker) checkSilence() {
 	s, now, coordinator := &p.silence, p.Host.Elapsed(), p.Coordinator()
 	p.noteLag(s.alarm.Late())
-	if s.long || now < s.spreadUntil || s.unanswered || coordinator == p.Self {
+	if now < s.spreadUntil || s.unanswered || coordinator == p.Self {
 		return
 	}
 	if s.asked == 0 && now < s.askAt() {

@@ -47,7 +47,7 @@ func (r *Roster) Send(to wire.Key, m wire.Message) { r.send(to, m, m.Msgsize()) 
 // send warns of a message that takes several round trips, which could be taken for silence.
 func (r *Roster) send(to wire.Key, m wire.Message, size int) {
 	if size >= LargeBytes {
-		r.Host.Send(r.Peers.Addr(to), &wire.Heartbeat{Cohort: r.Cohort.ID, Long: true})
+		r.Host.Send(r.Peers.Addr(to), &wire.Heartbeat{Cohort: r.Cohort.ID, Long: uint32(size)})
 	}
 	r.Host.Send(r.Peers.Addr(to), m)
 }

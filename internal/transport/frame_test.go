@@ -28,6 +28,6 @@ func TestABroadcastIsEncodedOnceThoughHeartbeatsComeBetween(t *testing.T) {
 	var last encoded
 	long := &wire.Proposal{}
 	first := last.frameOf(long)
-	last.frameOf(&wire.Heartbeat{Long: true})
+	last.frameOf(&wire.Heartbeat{Long: 1})
 	require.Same(t, &first[0], &last.frameOf(long)[0])
 }

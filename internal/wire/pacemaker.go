@@ -7,8 +7,8 @@ package wire
 type Heartbeat struct {
 	Cohort Hash
 	Ask    bool
-	// Long says that the next message will take a while to arrive.
-	Long bool
+	// Long, if it is set, is the size of the next message, which will take a while to arrive.
+	Long uint32
 }
 
 // RoomAsk is a coordinator's question whether a voter could carry the role.

@@ -17,7 +17,7 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Ask)
-	o = msgp.AppendBool(o, z.Long)
+	o = msgp.AppendUint32(o, z.Long)
 	return
 }
 
@@ -43,7 +43,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ask")
 		return
 	}
-	z.Long, bts, err = msgp.ReadBoolBytes(bts)
+	z.Long, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Long")
 		return
@@ -54,7 +54,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
