@@ -8,7 +8,7 @@ rmSync("dist", { recursive: true, force: true });
 mkdirSync("dist");
 
 // Inlining adds a seventh to the download, so only the packages in which the time goes have it.
-const inlined = ["runtime", "internal/...", "math/bits", "encoding/binary", "crypto/...", "golang.org/x/crypto/...", "github.com/oasisprotocol/...", "unicode/...", "github.com/tidwall/gjson", "github.com/lanternfield/ringcohort/internal/local"];
+const inlined = ["runtime", "internal/...", "math/bits", "encoding/binary", "crypto/...", "golang.org/x/crypto/...", "github.com/oasisprotocol/...", "unicode/...", "github.com/lanternfield/ringcohort/internal/local"];
 go("build", "-trimpath", "-ldflags=-s -w", "-gcflags=all=-l", ...inlined.map((name) => `-gcflags=${name}=`), "-o", "dist/ringcohort.wasm", "../../cmd/ringcohort-wasm");
 
 // The loader would add `fs`, `process` and `Go` to the page's globals, so it gets a global object of its own.

@@ -7,8 +7,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/lanternfield/ringcohort/internal/client"
 )
 
@@ -43,7 +41,7 @@ type test struct {
 	needle  string
 }
 
-// column names a field's texts, by its path for gjson.
+// column names a field's texts, or with no path, the whole values.
 type column struct {
 	path   string
 	folded bool
@@ -79,14 +77,10 @@ func compile(matches []Match) (tests []test, err error) {
 			return nil, client.Errorf(client.CodeInvalid, "a match is one of equals, starts with and contains")
 		}
 		for _, field := range m.Fields {
-			names := strings.Split(field, ".")
-			if slices.Contains(names, "") {
+			if slices.Contains(strings.Split(field, "."), "") {
 				return nil, client.Errorf(client.CodeInvalid, "%.100q is not a field: give a name, or several with dots between them", field)
 			}
-			for i := range names {
-				names[i] = gjson.Escape(names[i])
-			}
-			t.columns = append(t.columns, column{strings.Join(names, "."), whole.folded})
+			t.columns = append(t.columns, column{field, whole.folded})
 		}
 		if len(m.Fields) == 0 {
 			t.columns = []column{whole}
@@ -144,24 +138,17 @@ func (col column) appendCell(cell []byte, value string) []byte {
 	if col.path == "" {
 		return col.appendFramed(cell, value)
 	}
-	field := gjson.Get(value, col.path)
-	if !field.IsArray() {
-		return col.appendField(cell, &field)
+	field := fieldOf(value, col.path)
+	rest, isArray := strings.CutPrefix(field, "[")
+	if isArray {
+		field, rest = nextValue(rest)
+	} else {
+		rest = ""
 	}
-	field.ForEach(func(_, element gjson.Result) bool {
-		cell = col.appendField(cell, &element)
-		return true
-	})
-	return cell
-}
-
-// appendField adds nothing for an object, an array, null or a missing field. A number is as it was written.
-func (col column) appendField(cell []byte, field *gjson.Result) []byte {
-	switch field.Type {
-	case gjson.String:
-		return col.appendFramed(cell, field.Str)
-	case gjson.Number, gjson.True, gjson.False:
-		return col.appendFramed(cell, field.Raw)
+	for ; field != ""; field, rest = nextValue(rest) {
+		if text, ok := textOf(field); ok {
+			cell = col.appendFramed(cell, text)
+		}
 	}
 	return cell
 }
