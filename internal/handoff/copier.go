@@ -15,6 +15,7 @@ package handoff
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -55,6 +56,8 @@ type Config struct {
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that scans should pause.
 	Busy func() bool
+	// Lateness is how late this peer's timers have been. It may be nil.
+	Lateness func() time.Duration
 	// Awaits reports whether a seat in an arc waits for a peer's copy. It may be nil.
 	Awaits func(arc ring.Arc, peer wire.Key) bool
 	Room   *room.Meter

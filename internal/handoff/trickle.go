@@ -14,6 +14,11 @@ const (
 	quietTime = time.Minute
 	// trickleReadRate bounds the bytes a second that are read for a trickle. Little is sent of a bucket that the receiver nearly has.
 	trickleReadRate = 16 << 20
+	// Each strainLateness by which a holder's timers are late divides its trickle again, by up to maxStrain.
+	strainLateness = 2 * time.Millisecond
+	maxStrain      = 8
+	// leastStrainingBytes is an arc whose whole copy costs a processor about a second.
+	leastStrainingBytes = 64 << 20
 )
 
 // trickle paces the pieces that no seat waits for. That holds over TCP too. Over UDP the link also spreads each piece's packets.
@@ -32,4 +37,12 @@ func (c *Copier) trickleRate() uint64 {
 		return link.LeastTrickle
 	}
 	return uint64(link.Trickle(c.config.Line.Pace()))
+}
+
+// strain is how many times slower than a trickle a copy that can wait must go, since this machine is short of time.
+func (c *Copier) strain(u upload) time.Duration {
+	if source := c.config.Source(u.fetch.Cohort); c.config.Lateness == nil || source == nil || source.Base().Tally.Bytes < leastStrainingBytes {
+		return 1
+	}
+	return min(max(c.config.Lateness()/strainLateness, 1), maxStrain)
 }

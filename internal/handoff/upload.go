@@ -118,10 +118,10 @@ func (c *Copier) sendPiece(u upload, piece *wire.CopyPiece, read uint64) {
 	defer c.awaitUpload()
 	now, sent := c.config.Host.Elapsed(), encodedBytes(piece)
 	c.serving = false
-	switch {
-	case !u.urgent && c.trickle.on(now):
+	switch strain := c.strain(u); {
+	case !u.urgent && (strain > 1 || c.trickle.on(now)):
 		piece.Priority = wire.CopyTrickles
-		c.trickle.spend(now, max(timeFor(sent, c.trickleRate()), timeFor(read, trickleReadRate)), uploadBurst)
+		c.trickle.spend(now, strain*max(timeFor(sent, c.trickleRate()), timeFor(read, trickleReadRate)), uploadBurst)
 	case !u.urgent:
 		piece.Priority = wire.CopyCanWait
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/declared"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -22,14 +23,20 @@ type lines struct {
 	*sim.World
 	cohorts  []*lineage.Cohort
 	receiver *Copier
+	lateness time.Duration
 }
 
-type idleArc struct{ cohort *lineage.Cohort }
+type idleArc struct {
+	cohort *lineage.Cohort
+	bytes  uint64
+}
 
 func (a idleArc) Cohort() *lineage.Cohort { return a.cohort }
-func (a idleArc) Base() wire.Base         { return wire.Base{Cohort: a.cohort.ID} }
-func (idleArc) DriveTo(uint64)            {}
-func (idleArc) Admits(wire.Key) bool      { return true }
+func (a idleArc) Base() wire.Base {
+	return wire.Base{Cohort: a.cohort.ID, Tally: wire.Tally{Bytes: a.bytes}}
+}
+func (idleArc) DriveTo(uint64)       {}
+func (idleArc) Admits(wire.Key) bool { return true }
 
 // newLines has so many of the holders say that a seat in the first arc waits for the receiver.
 func newLines(t testing.TB, arcBytes uint64, downMbit float64, awaiting int) *lines {
@@ -43,7 +50,7 @@ func seededLines(t testing.TB, seed, arcBytes uint64, downMbit float64, awaiting
 	for _, arc := range ring.Divide(2) {
 		cohort, err := lineage.NewCohort(wire.Cohort{Arc: wire.Arc{Arc: arc}, Voters: keys.cohort.Voters})
 		require.NoError(t, err)
-		l.cohorts, sources[cohort.ID] = append(l.cohorts, cohort), idleArc{cohort}
+		l.cohorts, sources[cohort.ID] = append(l.cohorts, cohort), idleArc{cohort, arcBytes}
 	}
 	line := sim.Link{RTT: roundTrip, Jitter: roundTrip / 8, Loss: 0.01, UpBytesPerSecond: downMbit * 1e6 / 16, DownBytesPerSecond: downMbit * 1e6 / 8}
 	for i, p := range keys.peers {
@@ -51,7 +58,7 @@ func seededLines(t testing.TB, seed, arcBytes uint64, downMbit float64, awaiting
 		l.Add(sim.HostConfig{Grant: grant, Addr: fmt.Sprint("peer", i), Link: line}).Start(func(h host.Host, disk kv.Disk) host.Machine {
 			config, hashes := p.copier.config, NewHashes(disk)
 			config.Host, config.Disk, config.Hashes, config.WindowBytes = h, hashes, hashes, 12<<20
-			config.Peers = l
+			config.Peers, config.Lateness = l, func() time.Duration { return l.lateness }
 			config.Declared = declared.Account{Disk: disk, RingBytes: 4 * arcBytes}
 			config.Source = func(cohort wire.Hash) Source { return sources[cohort] }
 			config.Awaits = func(arc ring.Arc, _ wire.Key) bool { return i < awaiting && arc.Start == 0 }
@@ -127,4 +134,17 @@ func BenchmarkSeatAmongArcs(b *testing.B) {
 		b.ReportMetric(took[0].Seconds(), "first-s")
 		b.ReportMetric(max(took[1], took[2], took[3]).Seconds(), "last-s")
 	}
+}
+
+func TestOnlyACopyThatCanWaitYieldsToMachinesThatAreShortOfTime(t *testing.T) {
+	took := func(lateness time.Duration, awaiting int) time.Duration {
+		l := newLines(t, 70e6, 50, awaiting)
+		l.lateness = lateness
+		times, _ := l.copy(t, 1)
+		return times[0]
+	}
+	require.Less(t, took(time.Millisecond, 0), 20*time.Second)
+	require.Less(t, took(time.Second, 7), 20*time.Second)
+	const eighthOfSevenTrickles = 7 * link.LeastTrickle / maxStrain
+	require.InEpsilon(t, 70e6/eighthOfSevenTrickles, took(time.Second, 0).Seconds(), 0.3)
 }

@@ -37,7 +37,9 @@ func (d *detector) timeReply(e *entry, sent time.Duration) {
 	if sent < d.resumed || took > 2*maxPatience {
 		return // it measures this peer's own delay, or an outage
 	}
-	d.slow.noteAnswer(e, took, d.now())
+	if sent >= e.since { // or it may have waited out a cut or a pause
+		d.slow.noteAnswer(e, took, d.now())
+	}
 	if !e.dialling {
 		e.took = float32(max(took, time.Microsecond).Seconds())
 		d.observe(e, e.took)

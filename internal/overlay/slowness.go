@@ -14,7 +14,7 @@ const (
 	timedPeers = 16
 	slowPeers  = 5
 	// An answer counts for answerCounts, and only by what it takes beyond promptAnswer.
-	answerCounts = 20 * time.Second
+	answerCounts = maxPatience
 	promptAnswer = minPatience / 3
 )
 

@@ -95,20 +95,20 @@ func (k *clocks) follow(seat Seat) *comparison {
 
 // review goes on with the comparisons, and says how soon to look again.
 func (k *clocks) review(seats []Seat) time.Duration {
-	now, next := k.host.Elapsed(), idleTick
+	now, next, slowness := k.host.Elapsed(), idleTick, k.overlay.Slowness()
 	var held []*comparison
 	for _, seat := range seats {
 		held = append(held, k.follow(seat))
 	}
 	k.comparisons = slices.DeleteFunc(k.comparisons, func(c *comparison) bool { return !slices.Contains(held, c) && !c.outvoted.on })
 	for _, c := range k.comparisons {
-		gap := min(max(c.unsure.length(now)/4, leadingTick), refusalLasts)
+		gap := min(max(c.unsure.length(now)/4, leadingTick), refusalLasts) + 4*slowness // it takes a question for every voter
 		switch {
 		case k.stepped(c), !c.asking && c.unsure.on && now-c.made >= gap:
 			k.begin(c)
 		case c.asking && now-c.made >= justNow:
 			k.conclude(c, true)
-		case c.asking && now-c.asked >= askGap:
+		case c.asking && now-c.asked >= askGap+2*slowness:
 			k.ask(c)
 		}
 		if c.asking {
