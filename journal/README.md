@@ -128,6 +128,10 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Room on XFS, btrfs and ZFS](room-on-other-file-systems.md)
 - [Which steps of writing a file safety needs](shares-and-containers.md)
 - [A plain log](plain-log.md)
+- [Chores yield](chores-yield.md)
+- [Values apart](values-apart.md)
+- [Request ids are not data](packed-ids.md)
+- [A copy begins before its scan ends](copies-in-parts.md)
 
 ## The network
 
