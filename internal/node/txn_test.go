@@ -178,12 +178,13 @@ func withQueuedResolution(t *testing.T, decided func(from *sim.Host, m *wire.Dec
 
 func TestRoundsThatTimeOutStopCarryingResolutions(t *testing.T) {
 	t.Parallel()
-	first := map[*sim.Host]uint64{}
-	w, a := withQueuedResolution(t, func(from *sim.Host, m *wire.DecidedRound) bool {
+	const leastTimeout = 250 * time.Millisecond // the client's own resend may get a round before that
+	first := map[*sim.Host]time.Duration{}
+	w, a := withQueuedResolution(t, func(from *sim.Host, _ *wire.DecidedRound) bool {
 		if first[from] == 0 {
-			first[from] = m.Round.ID
+			first[from] = from.Elapsed()
 		}
-		require.Equal(t, first[from], m.Round.ID)
+		require.Less(t, from.Elapsed()-first[from], leastTimeout)
 		return false
 	})
 	w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: a}}})
