@@ -18,6 +18,8 @@ const (
 type Window struct {
 	// Size is in the caller's unit, and stays at Least or more.
 	Size, Least int
+	// Slack is the queueing that it allows, beside half of the time that a little takes.
+	Slack time.Duration
 
 	// base is how long a flight takes beside no more than Least, and span how long one may take.
 	base, span time.Duration
@@ -46,17 +48,17 @@ func (w *Window) Begin(work int, alone bool, now time.Duration) Flight {
 	return Flight{now, work, w.done, w.doneAt}
 }
 
-// End takes in a flight that is done, or that has been given up. slack is the least that it allows.
-func (w *Window) End(f Flight, took, slack, now time.Duration) {
+// End takes in a flight that is done, or that has been given up.
+func (w *Window) End(f Flight, took, now time.Duration) {
 	w.done, w.doneAt = w.done+f.work, now
 	done := w.done - f.before
 	switch {
 	case w.base == 0, w.lateFit != 0 && w.Size <= w.Least && f.began >= w.lateAt: // less work has not mended the delay
 		w.base = took
 	case done <= w.Least || took < w.base:
-		w.base += (min(took, w.base+slack) - w.base) / 4
+		w.base += (min(took, w.base+w.Slack) - w.base) / 4
 	}
-	w.span = w.base + max(slack, w.base/2)
+	w.span = w.base*3/2 + w.Slack
 	fit := int(float64(done) * min(float64(w.span)/float64(max(now-f.since, took, 1)), maxGrowth))
 	switch {
 	case took <= w.span:

@@ -9,8 +9,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
-const slack = 200 * time.Millisecond
-
 // bottleneck takes a fixed time for each flight, and then does its work at some rate.
 type bottleneck struct {
 	host.Window
@@ -19,7 +17,7 @@ type bottleneck struct {
 }
 
 func newBottleneck(perSecond int) *bottleneck {
-	b := &bottleneck{Window: host.Window{Size: 20, Least: 10}, trip: 100 * time.Millisecond, perSecond: perSecond}
+	b := &bottleneck{Window: host.Window{Size: 20, Least: 10, Slack: 150 * time.Millisecond}, trip: 100 * time.Millisecond, perSecond: perSecond}
 	b.fly(0, 0)
 	return b
 }
@@ -28,7 +26,7 @@ func (b *bottleneck) fly(work int, pause time.Duration) {
 	f := b.Begin(work, true, b.now)
 	took := b.trip + time.Duration(work)*time.Second/time.Duration(b.perSecond) + pause
 	b.now += took
-	b.End(f, took, slack, b.now)
+	b.End(f, took, b.now)
 }
 
 func (b *bottleneck) flood(flights int) {

@@ -15,6 +15,8 @@ const (
 	// firstBlockBytes reaches 19 voters in half a second at 10 Mbit/s, and leastBlockBytes does at 5.
 	firstBlockBytes = 32 << 10
 	leastBlockBytes = 16 << 10
+	// blockSlack saved more writes than a longer one, and a flood delays other apps by about four times as much.
+	blockSlack = 150 * time.Millisecond
 	// maxGrowth bounds how much larger a block may be than the parcel before it.
 	maxGrowth = 8
 )
@@ -29,7 +31,7 @@ func (q *Queue) Certified(f host.Flight, took time.Duration) {
 	q.fastest = min(cmp.Or(q.fastest, took), took)
 	q.Pace(took, q.fastest)
 	q.carries.Size = q.BlockBytes
-	q.carries.End(f, took, q.m.Terms.Timeout()/4, q.m.Host.Elapsed())
+	q.carries.End(f, took, q.m.Host.Elapsed())
 	q.carries.Size = min(q.carries.Size, txn.MaxBlockBytes)
 	q.BlockBytes, q.BacklogBytes = q.carries.Size, q.carries.Backlog()
 }

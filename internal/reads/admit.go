@@ -15,6 +15,8 @@ import (
 const (
 	leastInRounds = 64
 	firstInRounds = 256
+	// roundSlack is less than that of blocks, so that a flood of reads yields to writes.
+	roundSlack = 80 * time.Millisecond
 )
 
 // asking is one client's query, which it may send again.
@@ -34,10 +36,8 @@ func (g *Gatherer) waits(client host.Addr, q *wire.Query) bool {
 
 // backlogged reports whether an app has its part of the queue. A burst that has only just come is no backlog.
 func (g *Gatherer) backlogged(app wire.ID, now time.Duration) bool {
-	return len(g.waiting) > 0 && min(g.held.count[app]*len(g.held.count), len(g.waiting)) > g.carries.Backlog() && now-g.waiting[0].since > g.slack()
+	return len(g.waiting) > 0 && min(g.held.count[app]*len(g.held.count), len(g.waiting)) > g.carries.Backlog() && now-g.waiting[0].since > 2*roundSlack
 }
-
-func (g *rounds) slack() time.Duration { return g.Terms.Timeout() / 6 }
 
 // room is how many reads the next round may have.
 func (g *Gatherer) room() int {

@@ -12,12 +12,8 @@ import (
 // queue, so the window narrows as blocks take longer than the fastest did. It stays open in a laden arc, beyond
 // a local network: fewer blocks would save little there, and be larger and slower, which would keep it narrow.
 
-const (
-	// overlapBytes is the most that may be in flight beside a new block's entries, or a block if that is less.
-	overlapBytes = 256 << 10
-	// queueingStep is how much queueing takes one block off the window.
-	queueingStep = 15 * time.Millisecond
-)
+// queueingStep is how much queueing takes one block off the window.
+const queueingStep = 15 * time.Millisecond
 
 // window is how many blocks a coordinator's uplink has room for.
 type window struct {

@@ -20,6 +20,8 @@ const (
 	bulkDeletes = MaxKeys / 2
 	// longestRest leaves a chore's sender time to get its answer.
 	longestRest = 2 * time.Second
+	// companyLife is how long after a request more are expected.
+	companyLife = 2 * time.Second
 )
 
 type chores struct {

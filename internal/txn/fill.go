@@ -18,13 +18,15 @@ const (
 	// way. The intents already there must have time to end, or a key that is always being added to
 	// is never read.
 	drainWait = 1200 * time.Millisecond
+	// intentTrips is about how many rounds an intent lasts.
+	intentTrips = 3
 )
 
 // Fill picks the next block's entries and runs them, exactly as Execute would.
 func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads []*wire.Query) ([]wire.Entry, Effect) {
 	defer Blame(at.Arc)
 	f := filling{block: begin(layer, at, min(p.Len(), blockTxns), true), now: now, cited: map[wire.Hash]bool{}}
-	f.queue.partners, f.queue.intentLife = p.Partners, min(cmp.Or(briskTrips*p.fastest, patience), patience)
+	f.queue.partners, f.queue.intentLife = p.Partners, min(cmp.Or(intentTrips*p.fastest, patience), patience)
 	f.queue.stalls = p.stalls.beginBlock(now)
 	p.readsSince = f.queue.addReads(waitingReads, p.readsSince, now)
 	if entry, due := p.clockEntry(&at); due {
@@ -46,8 +48,15 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 		p.chores.proposed(now)
 	}
 	p.tidy()
+	p.noteBacklog(now)
 	f.queue.tell(f.results)
 	return f.entries, f.end()
+}
+
+// Pace takes in how long the last block took to be certified, and the least that any has.
+func (p *Pool) Pace(took, fastest time.Duration) {
+	p.fastest = fastest
+	p.chores.certified(took - fastest)
 }
 
 // HasVotes reports whether an app's own transaction is queued. No client's answer waits for the other steps.
@@ -103,10 +112,14 @@ func (f *filling) repeatedBytes(entry *wire.Entry) (bytes int) {
 	return bytes
 }
 
-// takeTurn tries a batch of a lane's waiters, and reports whether there were any.
+// takeTurn tries a batch of a lane's waiters, and reports whether there were any. Lanes get equal bytes, whatever their entries' sizes.
 func (p *Pool) takeTurn(l *lane, f *filling) bool {
-	first, end := l.next, f.bytes+f.held+p.turnBytes()
-	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end && !p.ration.spent(l, f.now); l.next++ {
+	first, turn := l.next, p.turnBytes()
+	if f.full || first == len(l.waiters) {
+		return false
+	}
+	end := f.bytes + f.held + turn - l.ahead
+	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end; l.next++ {
 		w := l.waiters[l.next]
 		bytes := w.bytes - f.repeatedBytes(&w.entry)
 		if !joins(f.entries, &w.entry) {
@@ -122,11 +135,11 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 			f.entries, f.bytes, f.held = Pack(f.entries, entry), f.bytes+bytes-saved, f.held+w.held
 			l.waiters[l.next] = nil
 			cite(f.cited, &w.entry)
-			l.taken += entry.Signed.Txns[0].Msgsize() - w.held + groupBytes(&w.entry)
 			p.forget(l, w)
 		}
 	}
-	return l.next > first
+	l.ahead = min(max(f.bytes+f.held-end, 0), MaxBatch*turn/4)
+	return true
 }
 
 // turnBytes lets every lane into every block. With a block for each in turn, a light app would wait for all the heavy ones.
@@ -136,14 +149,6 @@ func (p *Pool) turnBytes() int {
 		return most
 	}
 	return min(p.BlockBytes/len(p.lanes)+1, most)
-}
-
-// groupBytes is the part of an entry's header that its app can make large.
-func groupBytes(entry *wire.Entry) int {
-	if device := entry.Signed.Grant.Device; device != nil {
-		return len(device.Groups) * idBytes
-	}
-	return 0
 }
 
 // tidy drops what was taken, and moves the lanes that had no turn to the front.
@@ -159,11 +164,8 @@ func (p *Pool) tidy() {
 	}
 	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return rank(a) - rank(b) })
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
-		if l.owner.signed {
-			p.ration.largest = max(p.ration.largest, l.taken)
-		}
 		l.skipped = l.next == 0
-		l.waiters, l.next, l.taken = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0, 0
+		l.waiters, l.next = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0
 		if len(l.waiters) == 0 {
 			delete(p.byOwner, l.owner)
 		}

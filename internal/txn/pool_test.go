@@ -28,29 +28,24 @@ func TestEvidenceOnAnotherEntryCannotSplitCoordinatorFromVoters(t *testing.T) {
 	require.Len(t, a.Fill(pool, 0), 2)
 }
 
-func TestAGreedyAppIsRationedOnlyWhileBlocksAreSlowAndTheArcIsShared(t *testing.T) {
+func TestAppsGetEqualBytesOfFullBlocks(t *testing.T) {
 	a, pool, sent := newArc(t, ring.Arc{}), txn.NewPool(), 0
-	block := func(now, took time.Duration) int {
-		for pool.Len() < 200 {
+	pool.BlockBytes = 16 << 10
+	for app, bytes := range []int{10, 6000, 6000, 6000, 6000, 6000, 6000, 6000} {
+		a.Become(wire.ID{byte(app + 1)}, 0)
+		for range 100 {
 			sent++
-			require.NoError(t, pool.Add(a.Vote(a.request(put(wire.Name{Group: txntest.ID(sent)}, strings.Repeat("x", 1000)))), now))
+			require.NoError(t, pool.Add(a.Vote(a.request(put(wire.Name{Group: txntest.ID(sent)}, strings.Repeat("x", bytes)))), 0))
 		}
-		count := len(a.Fill(pool, now))
-		pool.Pace(took, time.Millisecond)
-		return count
 	}
-	require.Equal(t, 200, block(0, time.Second))
-	require.Equal(t, 200, block(0, time.Second), "it is alone")
-
-	greedy := a.Grant.Card.App
-	a.Become(wire.ID{9}, 0)
-	require.NoError(t, pool.Add(a.Vote(a.request(put(names[0], "v"))), 0))
-	a.Become(greedy, 0)
-	rationed := block(0, time.Second)
-	require.InDelta(t, 40, rationed, 10)
-	block(0, 10*time.Millisecond)
-	require.Greater(t, block(0, time.Second), rationed, "a brisk block raises the ration")
-	require.Equal(t, 200, block(3*time.Second, time.Second), "the other app has gone")
+	saved := map[bool]int{}
+	for range 30 {
+		for _, receipt := range a.Fill(pool, 0) {
+			saved[resultOf(receipt).App == wire.ID{1}]++
+		}
+	}
+	require.Greater(t, saved[false], 7*5, "the large ones have their turns")
+	require.Greater(t, saved[true], 4*saved[false]/7)
 }
 
 func TestAVoteThatIsStillQueuedTakesItsResolutionsEvidence(t *testing.T) {
