@@ -39,10 +39,8 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 	case m.Reason == wire.ReasonOverloaded:
 		*by |= voter
 		crowd := &r.flows[e.kind].crowd
-		crowd.strain(r.courier.host.Elapsed())
-		if voter == r.leader()&^r.standIns { // another voter speaks only of its own time
-			crowd.refusedAt = r.courier.host.Elapsed()
-		}
+		crowd.refusedAt = r.courier.host.Elapsed()
+		crowd.strain(crowd.refusedAt)
 		if e.round < eagerRounds { // the cohort is there, and a lookup would only add to its load
 			r.nextLookup = crowd.strainEnds
 		}

@@ -23,51 +23,50 @@ type Window struct {
 
 	// base is how long a flight takes beside no more than Least, and span how long one may take.
 	base, span time.Duration
-	// done is all the work that has ended, the last of it at doneAt.
-	done   int
-	doneAt time.Duration
-	// lateFit is the size that the last flight asked for if it was late, which was at lateAt.
-	lateFit int
-	lateAt  time.Duration
+	// done is all the work that has ended. The last of it began at doneBegan, and ended at doneAt.
+	done              int
+	doneBegan, doneAt time.Duration
+	// shrunkAt is when a flight was last late. Those that began before then met the same delay.
+	shrunkAt time.Duration
 }
 
 // Flight is one batch of work.
 type Flight struct {
 	began time.Duration
 	work  int
-	// before had been done at since.
-	before int
-	since  time.Duration
+	// before had been done at since, and the work that is ahead of this was sent over spread.
+	before        int
+	since, spread time.Duration
 }
 
 // Begin follows the sending of some work, which may be alone in flight.
 func (w *Window) Begin(work int, alone bool, now time.Duration) Flight {
 	if alone {
-		w.doneAt = now
+		w.doneBegan, w.doneAt = now, now
 	}
-	return Flight{now, work, w.done, w.doneAt}
+	return Flight{now, work, w.done, w.doneAt, now - w.doneBegan}
 }
 
 // End takes in a flight that is done, or that has been given up.
 func (w *Window) End(f Flight, took, now time.Duration) {
-	w.done, w.doneAt = w.done+f.work, now
+	w.done, w.doneBegan, w.doneAt = w.done+f.work, f.began, now
 	done := w.done - f.before
+	late := took > w.span && f.began >= w.shrunkAt
 	switch {
-	case w.base == 0, w.lateFit != 0 && w.Size <= w.Least && f.began >= w.lateAt: // less work has not mended the delay
+	case w.base == 0:
 		w.base = took
+	case late && w.Size <= w.Least: // less work has not mended the delay
+		w.base = min(took, 2*w.base)
 	case done <= w.Least || took < w.base:
 		w.base += (min(took, w.base+w.Slack) - w.base) / 4
 	}
 	w.span = w.base*3/2 + w.Slack
-	fit := int(float64(done) * min(float64(w.span)/float64(max(now-f.since, took, 1)), maxGrowth))
-	switch {
-	case took <= w.span:
-		w.Size, w.lateFit = max(w.Size, fit), 0
-	case f.began < w.lateAt: // it met the same delay as the last
-	default:
-		// Alone, it could have met a pause. So it takes no more off than it carried, and half at most.
-		spared := cmp.Or(w.lateFit, max(w.Size-done, w.Size/2))
-		w.Size, w.lateFit, w.lateAt = min(w.Size, max(fit, spared, w.Least)), max(fit, w.Least), now
+	// Flights that were held up end together, which must not pass for speed.
+	fit := int(float64(done) * min(float64(w.span)/float64(max(now-f.since, f.spread, took, 1)), maxGrowth))
+	if took <= w.span {
+		w.Size = max(w.Size, fit)
+	} else if late { // it may only have met a pause, so it takes off no more than it carried
+		w.Size, w.shrunkAt = min(w.Size, max(fit, w.Size-done, w.Size/2, w.Least)), now
 	}
 }
 

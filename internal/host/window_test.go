@@ -63,3 +63,14 @@ func TestADelayThatNoWorkCausesDoesNotKeepAWindowSmall(t *testing.T) {
 	b.flood(60)
 	require.Greater(t, b.Size, 500)
 }
+
+func TestALittleWorkTakesNoCreditForWhatEndsJustBeforeIt(t *testing.T) {
+	b := newBottleneck(100)
+	first, second := b.Begin(100, true, b.now), b.Begin(100, false, b.now)
+	b.now += 2 * time.Second
+	b.End(first, 2*time.Second, b.now)
+	empty := b.Begin(0, false, b.now)
+	b.End(second, 2*time.Second, b.now)
+	b.End(empty, b.trip, b.now+b.trip)
+	require.Less(t, b.Size, 50)
+}

@@ -76,16 +76,16 @@ func TestAVoterThatRunsLateChecksNoMoreOfAFloodThanItCanRelay(t *testing.T) {
 		require.Len(t, refusals, 1)
 		return refusals[0].Reason
 	}
-	for n := range 300 {
+	for n := range 1100 {
 		v.submit(v.Put(n, 10))
 	}
-	require.NotEqual(t, wire.ReasonOverloaded, refusal(v.Put(300, 10)), "it has time to spare")
+	require.NotEqual(t, wire.ReasonOverloaded, refusal(v.Put(1100, 10)), "it has time to spare")
 	v.lag, v.progressed = 200*time.Millisecond, v.Host.Elapsed()
-	require.Equal(t, wire.ReasonOverloaded, refusal(v.Put(301, 10)))
+	require.Equal(t, wire.ReasonOverloaded, refusal(v.Put(1101, 10)))
 
 	v.relayed()
-	v.submitAs(2, probe(302, 10))
+	v.submitAs(2, probe(1102, 10))
 	require.Len(t, v.relayed(), 1, "another app is served")
 	v.Run(timeout)
-	require.NotEqual(t, wire.ReasonOverloaded, refusal(v.Put(303, 10)), "the coordinator may be dead")
+	require.NotEqual(t, wire.ReasonOverloaded, refusal(v.Put(1103, 10)), "the coordinator may be dead")
 }

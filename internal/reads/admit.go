@@ -28,10 +28,14 @@ type asking struct {
 
 func askingOf(client host.Addr, q *wire.Query) asking { return asking{client, q.Nonce, q.Ops[0].Name} }
 
-// waits reports whether a client's query is here already.
+// waits reports whether a client's query is here already. A young round is not searched, since no client asks again so soon.
 func (g *Gatherer) waits(client host.Addr, q *wire.Query) bool {
-	same := g.held.asked[askingOf(client, q)]
-	return same != nil && q.Nonce != wire.ID{} && same.Hash() == q.Hash()
+	isSame := func(other *wire.Query) bool { return other != nil && other.Nonce == q.Nonce && other.Hash() == q.Hash() }
+	isIn := func(round *readRound) bool {
+		return g.Host.Elapsed()-round.sent > roundSlack &&
+			slices.ContainsFunc(round.reads, func(read waitingRead) bool { return read.query.Nonce == q.Nonce && read.client == client && isSame(read.query) })
+	}
+	return q.Nonce != wire.ID{} && (isSame(g.held.asked[askingOf(client, q)]) || slices.ContainsFunc(g.open, isIn))
 }
 
 // backlogged reports whether an app has its part of the queue. A burst that has only just come is no backlog.
