@@ -63,7 +63,7 @@ func (w *Window) End(f Flight, took, now time.Duration) {
 	w.span = w.base*3/2 + w.Slack
 	// Flights that were held up end together, which must not pass for speed.
 	fit := int(float64(done) * min(float64(w.span)/float64(max(now-f.since, f.spread, took, 1)), maxGrowth))
-	if took <= w.span {
+	if took <= w.span && f.work*maxGrowth >= done {
 		w.Size = max(w.Size, fit)
 	} else if late { // it may only have met a pause, so it takes off no more than it carried
 		w.Size, w.shrunkAt = min(w.Size, max(fit, w.Size-done, w.Size/2, w.Least)), now

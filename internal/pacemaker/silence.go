@@ -80,6 +80,14 @@ func (p *Pacemaker) answerTime() time.Duration {
 	return max(leastQuiet, 2*rtt)
 }
 
+// queueing is what large blocks may add to that, by filling the modems of all who carry them.
+func (p *Pacemaker) queueing() time.Duration {
+	if len(p.turns) == 0 {
+		return 0
+	}
+	return min(2*roster.SendTime(p.turns[0].bytes), p.answerTime())
+}
+
 func (s *silence) restart(now time.Duration) {
 	s.heard, s.given, s.asked, s.longUntil, s.unanswered = now, 0, 0, 0, false
 }
@@ -139,7 +147,7 @@ func (p *Pacemaker) checkSilence() {
 		p.Send(coordinator, &wire.Heartbeat{Cohort: p.Cohort.ID, Ask: true})
 	}
 	// A new coordinator has links to open and a backlog to send.
-	if wait := max(s.asked+max(p.answerTime(), 2*s.slowestLately(now))+p.LoopLag(), p.began+2*p.Timeout()) - now; wait > 0 {
+	if wait := max(s.asked+max(p.answerTime()+p.queueing(), 2*s.slowestLately(now))+p.LoopLag(), p.began+2*p.Timeout()) - now; wait > 0 {
 		s.alarm.Within(wait)
 		return
 	}
