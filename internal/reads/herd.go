@@ -39,7 +39,7 @@ func herdKey(q *wire.Query) wire.Hash {
 func (g *Gatherer) join(client host.Addr, q *wire.Query) (begun *herd, joined bool) {
 	key, now := herdKey(q), g.Host.Elapsed()
 	h := g.herds[key]
-	if joined = h != nil && h.clients[0] != client && h.tree == nil && len(h.clients) < maxHerd && now-h.since < g.slack(); !joined {
+	if joined = h != nil && h.clients[0] != client && h.tree == nil && len(h.clients) < maxHerd && now-h.since < roundSlack; !joined {
 		h = &herd{since: now}
 		g.herds[key] = h
 	}
