@@ -51,6 +51,9 @@ func (w *Window) Begin(work int, alone bool, now time.Duration) Flight {
 func (w *Window) End(f Flight, took, now time.Duration) {
 	w.done, w.doneBegan, w.doneAt = w.done+f.work, f.began, now
 	done := w.done - f.before
+	if f.work*maxGrowth < done { // its time is mostly that of others, which speak for themselves
+		return
+	}
 	late := took > w.span && f.began >= w.shrunkAt
 	switch {
 	case w.base == 0:
@@ -63,7 +66,7 @@ func (w *Window) End(f Flight, took, now time.Duration) {
 	w.span = w.base*3/2 + w.Slack
 	// Flights that were held up end together, which must not pass for speed.
 	fit := int(float64(done) * min(float64(w.span)/float64(max(now-f.since, f.spread, took, 1)), maxGrowth))
-	if took <= w.span && f.work*maxGrowth >= done {
+	if took <= w.span {
 		w.Size = max(w.Size, fit)
 	} else if late { // it may only have met a pause, so it takes off no more than it carried
 		w.Size, w.shrunkAt = min(w.Size, max(fit, w.Size-done, w.Size/2, w.Least)), now
