@@ -16,6 +16,9 @@ import (
 const (
 	feedDelay = 2 * time.Second
 	feedBytes = 1 << 20
+	// slowTries that bring some blocks count as one that brings none. After a flood a standby needs several, and must
+	// not turn to the coordinator, whose uplink every request needs.
+	slowTries = 4
 )
 
 // Feed is a coordinator's word to the standbys.
@@ -81,7 +84,9 @@ type feeding struct {
 	// turn picks the feeder, and tries counts those that have failed to bring the standby to target.
 	turn, tries int
 	target      uint64
-	waiting     bool
+	// from is the height at which the last try began.
+	from    uint64
+	waiting bool
 }
 
 // feeders are the voters that can be dialled, but for the coordinator unless it is the only one.
@@ -107,7 +112,7 @@ func (f *Fetcher) askFeeder() {
 		f.Parcels.TellNews(feeder)
 		f.fetch(feeder)
 	}
-	f.fed.waiting = true
+	f.fed.waiting, f.fed.from = true, f.Log.Root().Height
 	f.fed.alarm.Within(f.Terms.Timeout() + roster.SendTime(feedBytes))
 }
 
@@ -118,8 +123,10 @@ func (f *Fetcher) checkFeeder() {
 		return
 	}
 	f.fed.turn++
-	f.fed.tries++
-	if f.fed.tries < len(f.feeders()) {
+	if f.fed.tries++; f.Log.Root().Height == f.fed.from {
+		f.fed.tries += slowTries - 1
+	}
+	if f.fed.tries < slowTries*len(f.feeders()) {
 		f.askFeeder()
 	} else {
 		f.fetch(f.Terms.Coordinator())

@@ -1,6 +1,8 @@
-# J41: a busy account failed on machines that pause
+# J41: a busy account fails on machines that pause
 
-**Fixed.** Where peers on home lines often pause for some tenths of a second, a fifth or more of the transfers on an account that gets 150 a second could be `unavailable`. Nothing was lost.
+**Open.** Where peers on home lines often pause for some tenths of a second, a fifth or more of the transfers on an account that gets 150 a second can be `unavailable`. Nothing is lost.
+
+**Concerns** apps.
 
 **Found by** a run of `target` [on 2,560 real peers](../separate-hosts.md), where 45% of the hot keys' writes failed before any fault.
 
@@ -21,6 +23,4 @@ The sixth now applies only after a voter has refused work, which [helps, but doe
 
 **The rest of that run** was not made again, so it may have other causes too. Its late arcs had the look of [J38](J38-pauses-break-settles.md), and its failures in the cut may be [J39](J39-a-cut-locks-reachable-keys.md) and [R1050](R1050-a-cuts-backlog.md). Its seven late refusals are untraced.
 
-**Fix.** A pause left a queue, part of which a voter refused, and one refusal throttled the client for 5 s. Voters now refuse only a backlog that stands, and a client that has had no refusal allows a whole timeout. See [the feedback](../overload-feedback.md), which also says what longer pauses still cost.
-
-**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`.
+**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`, marked.

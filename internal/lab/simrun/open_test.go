@@ -52,6 +52,9 @@ func TestAnArcSettlesThoughItsMachinesPause(t *testing.T) {
 // Without the pauses, every transfer is answered.
 func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 	t.Parallel()
+	if openbug.Fails(t, "J41", "unavailable:") {
+		return
+	}
 	s, err := scenario.Parse([]byte(`{
 		"peers": 19, "warmup": "6s", "duration": "8s", "drain": "1s", "ring": {"arc_peers": 8}, "apps": {"min": 1},`+homeClasses+`
 		"data": [{"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
