@@ -13,7 +13,7 @@ import (
 
 const (
 	standsAfter = 3 * patience
-	burstFactor = 4
+	burstFactor = 3
 	// usualLife is the least that a new attempt has until its deadline.
 	usualLife wire.Time = 5000
 )
