@@ -55,10 +55,16 @@ func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 	if openbug.Fails(t, "J41", "unavailable:") {
 		return
 	}
+	for seed := uint64(1); seed <= 12; seed++ { // not every one shows it
+		serveThroughPauses(t, seed)
+	}
+}
+
+func serveThroughPauses(t *testing.T, seed uint64) {
 	s, err := scenario.Parse([]byte(`{
 		"peers": 19, "warmup": "6s", "duration": "8s", "drain": "1s", "ring": {"arc_peers": 8}, "apps": {"min": 1},`+homeClasses+`
 		"data": [{"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
-		"streams": [{"op": "transfer", "data": "a", "per_second": 150, "one_app": true, "hot": 1}]}`), scenario.Overrides{Width: scenario.Narrow})
+		"streams": [{"op": "transfer", "data": "a", "per_second": 150, "one_app": true, "hot": 1}]}`), scenario.Overrides{Width: scenario.Narrow, Seed: &seed})
 	require.NoError(t, err)
 	for i := range s.Classes {
 		s.Classes[i].Paused, s.Classes[i].Pause = 0.05, scenario.Duration{Duration: 300 * time.Millisecond}
@@ -68,7 +74,7 @@ func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 	require.NoError(t, err)
 	writes := judged.Windows["all"].All.Write
 	require.Greater(t, writes.Offered, 1000, "set-up")
-	require.GreaterOrEqual(t, float64(writes.Answered), 0.999*float64(writes.Offered), "%v", writes.Outcomes)
+	require.GreaterOrEqual(t, float64(writes.Answered), 0.999*float64(writes.Offered), "seed %d: %v", seed, writes.Outcomes)
 }
 
 func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
