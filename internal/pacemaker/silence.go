@@ -80,6 +80,11 @@ func (p *Pacemaker) answerTime() time.Duration {
 	return max(leastQuiet, 2*rtt)
 }
 
+// silenceAllowed doubles with each recent term that ended in complaints, so that pauses cannot pass the role round and round.
+func (p *Pacemaker) silenceAllowed(now time.Duration) time.Duration {
+	return max(p.answerTime()+p.queueing(), 2*p.silence.slowestLately(now))<<p.backoffAt(now) + p.LoopLag()
+}
+
 // queueing is what large blocks may add to that, by filling the modems of all who carry them.
 func (p *Pacemaker) queueing() time.Duration {
 	if len(p.turns) == 0 {
@@ -147,7 +152,7 @@ func (p *Pacemaker) checkSilence() {
 		p.Send(coordinator, &wire.Heartbeat{Cohort: p.Cohort.ID, Ask: true})
 	}
 	// A new coordinator has links to open and a backlog to send.
-	if wait := max(s.asked+max(p.answerTime()+p.queueing(), 2*s.slowestLately(now))+p.LoopLag(), p.began+2*p.Timeout()) - now; wait > 0 {
+	if wait := max(s.asked+p.silenceAllowed(now), p.began+2*p.Timeout()) - now; wait > 0 {
 		s.alarm.Within(wait)
 		return
 	}
