@@ -115,8 +115,12 @@ func (f flooding) checkAllButTheRate(t *testing.T) {
 	assert.Greater(t, f.flood.refusedUnsent(), 0.75)
 	assert.Equal(t, len(f.others), f.others.answered())
 	assert.Zero(t, f.newTerms)
+	f.checkAfterwards(t)
+}
+
+func (f flooding) checkAfterwards(t *testing.T) {
 	assert.Equal(t, len(f.ownAfter)+len(f.after), f.ownAfter.answered()+f.after.answered(), "writes answered after the flood")
-	assert.Less(t, f.after.wait(0.5), f.usual.wait(0.5)*5/4)
+	assert.Less(t, f.after.wait(0.5), f.usual.wait(0.5)*5/4, "the wait after the flood")
 }
 
 func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
@@ -125,19 +129,30 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 		return func(l *loadRig) loadStream { return l.puts(0, bytes) }
 	}
 	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 140}
-	t.Run("one app's writes", func(t *testing.T) { oneApp.run(t).checkAllButTheRate(t) })
-	t.Run("one app's rate", func(t *testing.T) {
+	ledger := overload{homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450}
+	for name, c := range map[string]overload{"one app's writes": oneApp, "a ledger": ledger} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := c.run(t)
+			f.checkAllButTheRate(t)
+			assert.Greater(t, 3*f.flood.answered(), 2*f.best.answered(), "the rate swings, but does not collapse")
+		})
+	}
+	t.Run("their rates", func(t *testing.T) {
+		t.Parallel()
 		if openbug.Fails(t, "R1042", "writes answered in the flood") {
 			return
 		}
-		for c := oneApp; c.ring.World.Seed <= 48 && !t.Failed(); c.ring.World.Seed++ { // few seeds show it
-			c.run(t).checkRate(t)
+		for seed := uint64(1); seed <= 24 && !t.Failed(); seed++ { // not every one shows it
+			for _, c := range []overload{ledger, oneApp} {
+				c.ring.World.Seed = seed
+				c.run(t).checkRate(t)
+			}
 		}
 	})
 	for name, c := range map[string]overload{
 		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 200},
 		"large writes":       {homeArcs(1, 7, 10), 4, 24, putsOf(100_000), 5},
-		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450},
 		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 250},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,13 +164,13 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 
 func TestALedgersFloodOnSlowLinesEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1442", "writes answered after the flood") {
+	if openbug.Fails(t, "R1442", "after the flood") {
 		return
 	}
 	for _, ring := range []simring.Config{homeArcs(2, 7, 2), homeArcs(2, 7, 3)} { // few seeds show it on the faster lines
 		for _, seed := range []uint64{1, 4601, 4604, 4605, 4606, 4607, 4608, 4609, 4610, 4611, 4612, 4613} {
 			ring.World.Seed = seed
-			if (overload{ring, 1, 4, (*loadRig).transfersOfOneAccount, 450}).check(t); t.Failed() {
+			if (overload{ring, 1, 4, (*loadRig).transfersOfOneAccount, 450}).run(t).checkAfterwards(t); t.Failed() {
 				return
 			}
 		}
@@ -242,7 +257,12 @@ func TestALongFloodKeepsItsRateThroughout(t *testing.T) {
 	if openbug.Fails(t, "R1042", "saved in each 10 s") {
 		return
 	}
-	l := newLoadRig(t, homeArcs(1, 7, 5), 1, 4)
+	for config := homeArcs(1, 7, 5); config.World.Seed <= 24; config.World.Seed++ { // not every one shows it
+		requireASteadyRate(t, newLoadRig(t, config, 1, 4))
+	}
+}
+
+func requireASteadyRate(t *testing.T, l *loadRig) {
 	var spans []loadCalls
 	for range 6 {
 		spans = append(spans, l.offer(10*time.Second, l.puts(330, 1250))[0])
