@@ -155,7 +155,13 @@ func (s *span) faults(a *arcSpan) (reasons []spent.Reason) {
 	if 3*stopped >= len(a.voters) && stopped > 0 {
 		reasons = append(reasons, spent.Because(spent.Fault, "%d of its voters stopped", stopped))
 	}
-	if lost := a.ended[spent.WhyDown] + a.ended[spent.WhySilent]; lost > 0 {
+	lost := a.ended[spent.WhyDown]
+	// A starved host's longer pauses are silences too.
+	starved := func(p *peerSpan) bool { return len((&spent.Facts{Stalled: p.share(p.Stalled)}).Reasons()) > 0 }
+	if stopped > 0 || !slices.ContainsFunc(a.coordinators, starved) {
+		lost += a.ended[spent.WhySilent]
+	}
+	if lost > 0 {
 		reasons = append(reasons, spent.Because(spent.Fault, "terms whose coordinator was down or silent: %d", lost))
 	}
 	return reasons
