@@ -151,6 +151,12 @@ func (a *Assembler) rebuild(s *assembly) *wire.Proposal {
 
 func (s *assembly) awaited() bool { return s.shards != nil && s.asks < maxAsks }
 
+// Awaits reports whether a round's shards may yet come, so that the whole proposal would only be in their way.
+func (a *Assembler) Awaits(round wire.Round) bool {
+	s := a.find(round)
+	return s != nil && s.awaited()
+}
+
 func (a *Assembler) askForOverdue() {
 	now := a.Host.Elapsed()
 	for _, s := range a.open {

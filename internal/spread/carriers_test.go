@@ -207,11 +207,13 @@ func TestAVoterAsksForOverdueShardsAndIsSentNoMoreThanItLacks(t *testing.T) {
 	require.Equal(t, []uint16{0, 0, 0, never, never, never}, v.receiver.TakeTimings()[0].Millis[1:])
 	require.Empty(t, v.receiver.TakeTimings())
 
+	require.True(t, v.receiver.Awaits(s.manifest.Round))
 	c.sender.OnShardsWanted(1, asks[0])
 	shards, _ := rostertest.Take[*wire.Shard](c.Holder)
 	for i, shard := range shards {
 		require.Equal(t, i == len(shards)-1, v.receiver.OnShard(0, shard) != nil)
 	}
+	require.False(t, v.receiver.Awaits(s.manifest.Round))
 	v.Run(time.Minute)
 	require.Empty(t, v.Sent)
 
