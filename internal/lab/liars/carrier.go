@@ -18,6 +18,10 @@ func asCarrier(mistreat func(l *Liar, to host.Addr, m *wire.Shard) wire.Message)
 	return behaviour{hear: keepsReplies, say: func(l *Liar, to host.Addr, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Ballot:
+			if l.every(crawlDelay) { // an arc that needs no carriers is lied to as well
+				l.add(to, &wire.ShardsWanted{Cohort: m.Cohort, Round: m.Round})
+				l.add(to, &wire.Shard{Cohort: m.Cohort, Round: m.Round.Next(), Data: m.Signature[:], Carry: true})
+			}
 			if l.Elapsed() < l.helpsUntil {
 				return &wire.Ballot{Cohort: m.Cohort, Timings: Slander(m.Timings)}
 			}
