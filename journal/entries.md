@@ -45,6 +45,27 @@ A write across arcs still needs a block under 10 s old, [to show life](life-befo
 
 Two entries were the plan, and left the tail worse than before: in a storm both are dead too often, or lose their first packets. Three cost a third proof and a third copy of the read, and still make four handshakes where there were six.
 
+## Against the goals
+
+The storm's p99 in ms, simulated, one run each. The earlier build's simulator did not charge Chromium's dials. The later builds have other changes of the same days too.
+
+| `ringlab sim` | Seed | All writes | First writes | First reads | Goal for all; first |
+|---|---|---|---|---|---|
+| `scenarios/tail-arcs.json --load 0.25`, before and after | 13 | 965; 779 | 1,167; 957 | 1,253; 541 | |
+| | 14 | 971; 811 | 1,278; 1,054 | 1,278; 596 | |
+| | 15 | 964; 790 | 1,198; 1,098 | 1,328; 530 | |
+| `experiments/first-contacts/liars.json --load 0.25` | 13 | 794 | 1,003 | 719 | 800 |
+| | 14 | 810 | 1,180 | 673 | |
+| `scenarios/large/target-arcs.json --load 0.1` | 5307 | 802 | 1,105 | 569 | 650; 900 |
+| | 5311 | 842 | 1,180 | 542 | |
+| `scenarios/target-storm.json --peers 1280` | 4301 | 743, all answered | 944 | | 700 |
+
+**The goals are missed,** and on 1,024 arcs they still are if each is allowed the round trip that dating costs. Version 0.5 had 1,060 and 1,320 on seed 5307. On seed 15 both builds left 23 writes unanswered, in an arc that lost three of its seven voters.
+Liars were run on 256 arcs, not 1,024. On 2,560 real peers an early build took a typical first write from 590 ms to 525, and a page's from 945 to 739, but first writes' p99 was 1,625.
+
+**The cost is proofs.** Three entries each send one, and often fetch a certificate too. With 19 voters that is about 40 kB for each first contact, or 15 of a peer's 134 kB/s in `target-storm`.
+Fetching after 8 s, and not 2, has since saved a twentieth of it in `devices.json`. Spare entries could leave the proof out, and cost a round trip whenever the first is dead. That was not built.
+
 ## The table
 
 The earlier design had coordinators post, and believed a post only from a voter of a cohort that the entry had proved. That needs every arc's proof first: 4 MB and 2 s of CPU for each public peer. A first visit fetches the proof anyway,
@@ -59,6 +80,15 @@ so the table needs only addresses, and a signer's position is the one thing that
 
 Gossip can be slow. The holder that an entry asks for a certificate says who coordinates, so a stale post costs a read one trip between peers, and a write nothing.
 Entries first asked any holder, and a standby's old certificate then cost a write one trip more. Now only voters post and are asked.
+
+| At 1,024 arcs | For each public peer |
+|---|---|
+| Measured among 4,096 peers, which make about 1,100 posts | 1.4 kB/s in the calm, 2.5 in the storm, and 4.8 just after it |
+| By arithmetic among 40,000, which make 3,072 | three times that, in 5 to 13 packets a second, and under 2 ms/s of signatures |
+| With no news | one question and its answer in 5 s |
+| To fill it | 1 MB from each of three partners |
+
+Posts change whenever a coordinator does, and each comes from all three partners. In the simulator first contacts were as fast in the first 40 s of traffic as later, 40 s after the ring began.
 
 ## Real doors
 
