@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,7 +38,7 @@ func TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk(test *testing.T) {
 			txn.Ops = append(txn.Ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("{new}", i), Value: make([]byte, 1<<20)})
 		}
 		err := insist(func() error { _, err := s.db.Do(t.Context(), txn); return err })
-		require.True(t, err == nil || errors.Is(err, ringcohort.ErrFull), "write %d: %v", n, err)
+		require.True(t, err == nil || foundNoRoom(err), "write %d: %v", n, err)
 	}
 	t.restartAll()
 	s.each(s.check)

@@ -1,8 +1,12 @@
 package reads
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -17,7 +21,7 @@ import (
 type cards struct {
 	shown bool
 	// readers has the cards of those whose reads may be waiting, and earlier those from before turned.
-	readers, earlier map[host.Addr]*wire.Grant
+	readers, earlier map[reader]*wire.Grant
 	turned           time.Duration
 	// refusals has the key that each seat last found revoked.
 	refusals map[int]wire.Key
@@ -25,36 +29,52 @@ type cards struct {
 	barred map[wire.Key]uint32
 }
 
-// admits notes a reader's card, unless the other voters have refused it.
-func (s *Server) admits(reader host.Sender) bool {
-	c := &s.cards
-	if now := s.Host.Elapsed(); c.readers == nil || now-c.turned > 2*readLife {
-		c.readers, c.earlier, c.turned = map[host.Addr]*wire.Grant{}, c.readers, now
-	}
-	c.readers[reader.Addr] = reader.Grant
-	bars := func(key wire.Key) bool {
-		at, barred := c.barred[key]
-		return barred && at == s.Trust.Fingerprint()
-	}
-	return !bars(reader.Grant.Card.Key) && (reader.Grant.Device == nil || !bars(reader.Grant.Device.Key))
+// reader is a card, and where it reads from. All that come through one entry have its address.
+type reader struct {
+	from         host.Addr
+	card, device wire.Key
 }
 
-// cardsFor lists a round's readers, if they must be shown.
+// admits notes a reader's card, unless the other voters have refused it.
+func (s *Server) admits(from host.Sender) bool {
+	c, r := &s.cards, reader{from: from.Addr, card: from.Grant.Card.Key}
+	if device := from.Grant.Device; device != nil {
+		r.device = device.Key
+	}
+	if now := s.Host.Elapsed(); c.readers == nil || now-c.turned > 2*readLife {
+		c.readers, c.earlier, c.turned = map[reader]*wire.Grant{}, c.readers, now
+	}
+	if s.bars(r.card) || s.bars(r.device) {
+		return false
+	}
+	c.readers[r] = from.Grant
+	return true
+}
+
+func (s *Server) bars(key wire.Key) bool {
+	at, barred := s.cards.barred[key]
+	return barred && at == s.Trust.Fingerprint()
+}
+
+// cardsFor lists all that have lately read from the addresses of a round's readers, if those must be shown.
 func (s *Server) cardsFor(round *readRound) (grants []wire.Grant) {
 	if round.showsCards = s.cards.shown; !round.showsCards {
 		return nil
 	}
-	listed := map[host.Addr]bool{}
+	asking, all := map[host.Addr]bool{}, map[reader]*wire.Grant{}
 	for i := range round.reads {
 		for _, client := range round.reads[i].clients() {
-			grant := s.cards.readers[client]
-			if grant == nil {
-				grant = s.cards.earlier[client]
-			}
-			if grant != nil && !listed[client] {
-				grants, listed[client] = append(grants, *grant), true
-			}
+			asking[client] = true
 		}
+	}
+	maps.Copy(all, s.cards.earlier)
+	maps.Copy(all, s.cards.readers)
+	maps.DeleteFunc(all, func(r reader, _ *wire.Grant) bool { return !asking[r.from] })
+	byKeys := func(a, b reader) int {
+		return cmp.Or(bytes.Compare(a.card[:], b.card[:]), bytes.Compare(a.device[:], b.device[:]))
+	}
+	for _, r := range slices.SortedFunc(maps.Keys(all), byKeys) {
+		grants = append(grants, *all[r])
 	}
 	return grants
 }

@@ -13,6 +13,6 @@
 **Fix.** Each ballot has the fingerprint of its voter's checkpoints. While more than f differ from the gatherer's, it answers only rounds that list their readers' cards, and a voter that finds one revoked names it and does not sign.
 Once more than f have named a key, the gatherer ignores its reads. Cards in every round would have cost each reader 300 bytes to 18 voters.
 
-**Cost.** Six bytes in a ballot. When a checkpoint spreads, the rounds in flight are sent again after their timeout.
+**Cost.** If a revoked key reads through an entry, such a gatherer's rounds with that entry's other readers fail for up to 20 s. Six bytes in a ballot. When a checkpoint spreads, the rounds in flight are sent again after their timeout.
 
 **Tests.** `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` has no liar, and `TestACoordinatorThatLacksARevocationServesOthersAndNotTheRevoked` has that voter coordinate. In its control, `TestARevocationDuringACutBindsEveryArcOnceItHeals`, the same voter takes the revocation and the read fails.
