@@ -220,7 +220,7 @@ func TestAVoterAsksForOverdueShardsAndIsSentNoMoreThanItLacks(t *testing.T) {
 	for range 100 {
 		c.sender.OnShardsWanted(2, &wire.ShardsWanted{Round: s.manifest.Round})
 	}
-	require.Less(t, len(c.Sent), 3*len(s.shards), "a liar's requests")
+	require.Less(t, len(c.Sent), len(s.shards), "a liar's requests")
 }
 
 // timing is what an honest voter would say, if the carriers had these rates and were idle.

@@ -30,8 +30,8 @@ type carried struct {
 	sent, overdue time.Duration
 	// delay is about how long after the manifest the shards left the coordinator.
 	delay time.Duration
-	// asked is, by seat, how often it has asked, and missedBy the voters that lacked its shards while the arc waited.
-	asked    []int
+	// served has a bit for each voter that has been sent what it lacked. missedBy is, by seat, those that lacked its shards while the arc waited.
+	served   uint64
 	missedBy []uint64
 }
 
@@ -61,7 +61,7 @@ func (s *Sender) dispatch(p *wire.Proposal) int {
 	m, shards := Cut(p.Cohort, p.Block.Round, encoded)
 	m.Carriers, m.Proposal = plan.seats, p
 	n := len(s.seats)
-	c := &carried{manifest: m, shards: shards, shares: plan.shares, timings: make([]*wire.Timing, n), asked: make([]int, n), missedBy: make([]uint64, n)}
+	c := &carried{manifest: m, shards: shards, shares: plan.shares, timings: make([]*wire.Timing, n), missedBy: make([]uint64, n)}
 	c.delay = s.Line.Backlog() + sendTime(size, pace)/2
 	due := trip + 2*c.delay + plan.takes
 	m.DueMillis, c.sent = uint16(min(due.Milliseconds(), math.MaxUint16)), s.Host.Elapsed()
@@ -120,15 +120,16 @@ func (s *Sender) OnBallot(voter int, ballot *wire.Ballot) {
 // it is no longer left to carriers. And once more than f have lacked one carrier's shards, that is taken to be much slower.
 func (s *Sender) OnShardsWanted(voter int, m *wire.ShardsWanted) {
 	c, now := s.find(m.Round), s.Host.Elapsed()
-	if c == nil || c.asked[voter] >= maxAsks {
+	if c == nil {
 		return
 	}
 	if m.Round.After(s.Voter.HighRound()) && now >= c.overdue {
 		s.blame(c, voter, ^m.Has)
 	}
-	if c.asked[voter]++; s.Line.Queue() > 2*s.trip() { // they would come after the carriers' own
+	if c.served&(1<<voter) != 0 || s.Line.Queue() > 2*s.trip() { // behind a queue they would come after the carriers' own
 		return
 	}
+	c.served |= 1 << voter
 	need, _ := shape(int(c.manifest.Bytes))
 	for i, has := 0, m.Has; i < len(c.shards) && bits.OnesCount64(has) < need; i++ {
 		if has&(1<<i) == 0 {
