@@ -86,11 +86,13 @@ func (p *Pacemaker) silenceAllowed(now time.Duration) time.Duration {
 }
 
 // queueing is what large blocks may add to that, by filling the modems of all who carry them.
+// If this voter's own line queues for longer, its question waits there, and the coordinator's may be no better.
 func (p *Pacemaker) queueing() time.Duration {
+	own := min(3*p.Machine.Uplink.Queue()-p.answerTime(), 2*p.Timeout())
 	if len(p.turns) == 0 {
-		return 0
+		return max(own, 0)
 	}
-	return min(2*roster.SendTime(p.turns[0].bytes), p.answerTime())
+	return max(own, min(2*roster.SendTime(p.turns[0].bytes), p.answerTime()))
 }
 
 func (s *silence) restart(now time.Duration) {

@@ -24,10 +24,11 @@ func TestJitterDoesNotHalveAFastLinesRate(t *testing.T) {
 // pacedLine has UDP and no queue, and sends at a cable's pace.
 type pacedLine struct{ host.Line }
 
-func (pacedLine) LacksUDP() bool         { return false }
-func (pacedLine) Backlog() time.Duration { return 0 }
-func (pacedLine) Pace() float64          { return cable }
-func (pacedLine) Hope() float64          { return cable }
+func (pacedLine) LacksUDP() bool          { return false }
+func (pacedLine) Backlog() time.Duration  { return 0 }
+func (pacedLine) Pace() float64           { return cable }
+func (pacedLine) Queueing() time.Duration { return 0 }
+func (pacedLine) Hope() float64           { return cable }
 
 func TestAMeasureThatThePacerRefutesKeepsNoRole(t *testing.T) {
 	l := &line{voter: newVoter(t, 0), bytesPerSecond: 1e9, willing: []int{2}}
