@@ -1,5 +1,7 @@
 # The signer's word
 
+[Hash locks](taking-back.md) have since replaced the signature that this describes.
+
 ## The problem
 
 A transfer on a busy account votes there last, and brought the other arc's certificate with it. That was over half of the proposal, which goes to every holder.
