@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"regexp"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -102,10 +101,18 @@ func (s *Store) endRewrite(info pebble.BlobFileRewriteInfo) {
 var liveBlob = regexp.MustCompile(`physical:\{(\d+)`)
 
 // checkBlobs does for blob files what Pebble does for tables as it opens. It would panic on coming to one that is missing.
-func (s *Store) checkBlobs(db *pebble.DB) error {
-	for _, live := range liveBlob.FindAllStringSubmatch(db.DebugString(), -1) {
-		_, err := s.files.Stat(s.files.PathJoin(s.config.Dir, live[1]+blobSuffix))
-		if err != nil && strings.Contains(db.DebugString(), live[0]+" ") { // or a compaction has just done with it
+func (s *Store) checkBlobs(db *pebble.DB) (err error) {
+	version := db.DebugCurrentVersion()
+	holder, err := db.NewIter(nil) // keeps compactions from freeing that version, and its files
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, holder.Close()) }()
+	if version != db.DebugCurrentVersion() {
+		return s.checkBlobs(db)
+	}
+	for _, live := range liveBlob.FindAllStringSubmatch(version.DebugString(), -1) {
+		if _, err := s.files.Stat(s.files.PathJoin(s.config.Dir, live[1]+blobSuffix)); err != nil {
 			return err
 		}
 	}
