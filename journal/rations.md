@@ -1,5 +1,7 @@
 # A light app beside a greedy one
 
+**Rations are gone:** [one window](overload-feedback.md) now bounds every block's delay.
+
 **The problem.** Under overload a second app, offering 50 requests a second, lost 6 to 15% of them, although it has its own lane and
 a turn in every block. The coordinators' logs showed why. With the cores saturated, a block of a few hundred transfers took 300 to
 700 ms, and a transfer that asks one arc last waits for five blocks. Fairness in the queue does not help when the wait is in the blocks.
