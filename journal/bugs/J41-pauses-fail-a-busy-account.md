@@ -23,4 +23,6 @@ The sixth now applies only after a voter has refused work, which [helps, but doe
 
 **The rest of that run** was not made again, so it may have other causes too. Its late arcs had the look of [J38](J38-pauses-break-settles.md), and its failures in the cut may be [J39](J39-a-cut-locks-reachable-keys.md) and [R1050](R1050-a-cuts-backlog.md). Its seven late refusals are untraced.
 
-**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`, marked.
+**Since** [overload's loops](../overload-feedback.md) were broken, the test's first seed passes or fails by chance. The figures above are older.
+
+**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`, marked. It tries 12 seeds.

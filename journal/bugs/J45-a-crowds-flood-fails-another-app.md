@@ -6,6 +6,6 @@
 
 **Found by** the author of the [work on overload](../overload.md), in the simulator. Beside 240 such clients, a new one had 4 to 9 of its first 50 writes answered.
 
-**Cause.** Each flooding client has a refused write waiting, and refusals and redirects fill the coordinator's uplink. No fix has been tried.
+**Cause.** Each flooding client has a refused write waiting, and refusals and redirects fill the coordinator's uplink. [Cheaper redirects](../overload-feedback.md) did not end it.
 
 **Test.** `TestAFloodFromManyClientsStopsNoOtherApp`.

@@ -4,7 +4,10 @@
 
 **Concerns** apps.
 
-**Cause.** There are two, and one hitch on full uplinks sets off both.
+**Since** helpers gave way to shards and [one window](../overload-feedback.md) sizes blocks, both causes below are gone, and their figures are history.
+On some seeds the rate still swings, for a reason that is not traced. The marked cases try 24 seeds, and a ledger's 90% of its best rate is now among them.
+
+**Cause.** There were two, and one hitch on full uplinks sets off both.
 
 - A helper's children are overdue, so it is rested like a liar. Rests grow to minutes. Keeping a last helper's to 5 s eases that, but gives a liar a trial as often.
 - Each late block in flight halves the next ones, which can then grow only by doubling. [Smoother sizes](../../experiments/imports/README.md) mend that, but [hurt imports](../imports.md).

@@ -17,4 +17,6 @@
 In all of those at least 97% of the failed calls were refused early, and the other app lost no write during the flood.
 Seed 1 collapses on 3 Mbit/s at 300: 13 transfers a second are saved in the flood, 20% of the rest are refused early, and 23 of 53 calls fail afterwards. The cause has not been traced.
 
+Those runs were before [overload's loops](../overload-feedback.md) were broken. The other app is still slow afterwards on some seeds, and the test now checks only that time.
+
 **Test.** `TestALedgersFloodOnSlowLinesEndsWithItsCause`, marked. It tries 2 Mbit/s first, since any change of timing can let all its seeds pass on 3. Since the [signer's word](../signers-word.md) made a transfer cheaper, all 24 runs pass at 300 a second, so it offers 450, where seeds 1, 4604 and 4605 fail.
