@@ -6,8 +6,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// This finds one field of a JSON value, and passes over the rest unchecked. A decoder takes several times as long in a page, and
-// gjson added 35 kB to its download. Text that is not JSON may seem to have a field, or not, and does no other harm.
+// This finds one field of a JSON value, and passes over the rest unchecked. A decoder would check every byte, and
+// gjson added about 40 kB to its download. Text that is not JSON may seem to have a field, or not, and does no other harm.
 
 // skipSpace also skips the commas and colons between tokens.
 func skipSpace(text string) string {
