@@ -30,10 +30,14 @@ func askingOf(client host.Addr, q *wire.Query) asking { return asking{client, q.
 
 // waits reports whether a client's query is here already. A young round is not searched, since no client asks again so soon.
 func (g *Gatherer) waits(client host.Addr, q *wire.Query) bool {
-	isSame := func(other *wire.Query) bool { return other != nil && other.Nonce == q.Nonce && other.Hash() == q.Hash() }
+	isSame := func(other *wire.Query) bool {
+		return other != nil && other.Nonce == q.Nonce && other.Hash() == q.Hash()
+	}
 	isIn := func(round *readRound) bool {
 		return g.Host.Elapsed()-round.sent > roundSlack &&
-			slices.ContainsFunc(round.reads, func(read waitingRead) bool { return read.query.Nonce == q.Nonce && read.client == client && isSame(read.query) })
+			slices.ContainsFunc(round.reads, func(read waitingRead) bool {
+				return read.query.Nonce == q.Nonce && read.client == client && isSame(read.query)
+			})
 	}
 	return q.Nonce != wire.ID{} && (isSame(g.held.asked[askingOf(client, q)]) || slices.ContainsFunc(g.open, isIn))
 }
