@@ -14,7 +14,7 @@ In each of these, delay made work and that work made delay.
 | A late request went to three voters, then to all. Each copy drew a redirect of 1.3 kB, with parity, ahead of proposals, which were left one packet in four | A redirect names one voter. A link that is behind sends no parity |
 | Late clients looked the arc up again | A client whose voters answer looks nothing up, and a lookup's answer yields to proposals |
 | Rounds of reads ignored the backlog, timed out and were repeated, and a resent read ran twice | A window of their own, turns for apps, one run for each read, and early refusal |
-| A transfer's last vote could not be refused, and ran only to be called late | It is refused like other work |
+| A transfer's last vote could not be refused, and ran only to be called late | The probe that announces it is refused, and the less time a vote has left, the less it may queue |
 | For 10 s after a term ended in complaints, silence was not timed. A second loss took 3.5 s | It is always timed, and the allowance doubles with each such term |
 | A coordinator that paused never left a slow line | Relief no longer waits for the pauses to end |
 | One refusal throttled a client for 5 s | Only a backlog that stands for a second is refused |

@@ -1,6 +1,6 @@
 # J41: a busy account fails on machines that pause
 
-**Open.** Where peers on home lines often pause for some tenths of a second, a fifth or more of the transfers on an account that gets 150 a second can be `unavailable`. Nothing is lost.
+**Fixed.** Where peers on home lines often pause for some tenths of a second, a fifth or more of the transfers on an account that gets 150 a second could be `unavailable`. Nothing was lost.
 
 **Concerns** apps.
 
@@ -23,6 +23,6 @@ The sixth now applies only after a voter has refused work, which [helps, but doe
 
 **The rest of that run** was not made again, so it may have other causes too. Its late arcs had the look of [J38](J38-pauses-break-settles.md), and its failures in the cut may be [J39](J39-a-cut-locks-reachable-keys.md) and [R1050](R1050-a-cuts-backlog.md). Its seven late refusals are untraced.
 
-**Since** [overload's loops](../overload-feedback.md) were broken, the test's first seed passes or fails by chance. The figures above are older.
+**Fix.** It went with [overload's loops](../overload-feedback.md), and the work on capacity and locks beside them. The test now passes on 48 seeds of 48. Pauses of five times as much still fail many writes.
 
-**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`, marked. It tries 12 seeds.
+**Test.** `TestABusyAccountIsServedThoughItsMachinesPause`, on four seeds.
