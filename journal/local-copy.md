@@ -77,7 +77,7 @@ gjson was the first choice for fields, and the 70 lines in its place are fuzzed 
 | Check | How |
 |---|---|
 | Two tabs, killed at each step | On a model ring with no request ids, which also replays old sendings: 400 seeds with two spells of two hours offline, of which 24 run in CI. It fails without the refusal's write, without the check of turns, and without the marker's part in what is shown |
-| The same in Chromium | `offline.test.ts`, on real peers. |
+| The same in Chromium | `offline.test.ts`, on real peers. One run with `OFFLINE_MINUTES=78`, which is past the hour of a request id, passed with 126 edits, 2 of them applied unheard. It was of the build before TP1. Two real hours were not run |
 | A removed member | `TestMembersWorkOfflineAndARemovedOneGetsNothingNew`, and the club's test |
 
 Not tried: a real phone, Safari or Firefox, Node on Windows, a power cut, and an import, a recovery or a split under a waiting queue.
