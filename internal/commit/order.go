@@ -13,7 +13,7 @@ import (
 // only where two of a transaction's keys are busy.
 const busyFor = 10 * time.Second
 
-// A key is another's rival if it has one part in rivalShare of its load. For a quieter one's sake the busiest takes no intent,
+// A key is another's rival if it has one part in rivalShare of its load, or is read while that is not. For a quieter one's sake the busiest takes no intent,
 // which would hold up more reads than it spared, and freeze it if the payer were cut off as the other arc went out.
 const rivalShare = 8
 
@@ -26,7 +26,8 @@ func (a *attempt) chooseLeader() {
 	}
 	cohort, least := a.post.cohortAt(*busiest), a.busy.loadAt(*busiest, a.host.Elapsed())/rivalShare
 	rival := func(p ring.Position) bool {
-		return !cohort.Arc.Contains(p) && a.busy.loadAt(p, a.host.Elapsed()) > least
+		load := a.busy.loadAt(p, a.host.Elapsed())
+		return !cohort.Arc.Contains(p) && (load > least || a.busy[*busiest].unread && load > 0 && !a.busy[p].unread)
 	}
 	if cohort != nil && slices.ContainsFunc(a.open, rival) {
 		a.leader = busiest
@@ -48,8 +49,8 @@ func isAudit(t *wire.Txn) bool { return len(t.Checks) == 0 && !txn.Writes(t) }
 type busyKeys map[ring.Position]busyKey
 
 type busyKey struct {
-	load    uint32
-	crowded bool
+	load            uint32
+	crowded, unread bool
 	// since is when it was first found busy, and heard when last.
 	since, heard time.Duration
 }
@@ -62,7 +63,7 @@ func (b busyKeys) note(word *wire.Postponed, now time.Duration) {
 	if old, noted := b[word.At]; noted && now < old.heard+2*busyFor {
 		since = old.since
 	}
-	b[word.At] = busyKey{word.Load, word.Crowded, since, now}
+	b[word.At] = busyKey{word.Load, word.Crowded, word.Unread, since, now}
 }
 
 // isCrowded reports whether a key takes no intents, and its arc need not be asked for its load. One that has only just become busy may be far busier by now.

@@ -128,6 +128,8 @@ type busyUse struct {
 	// crowded is whether it has that load, or its transactions alone make it busy. Then it gets no intents at all: its arc
 	// could not afford their resolutions, nor the key the risk of each.
 	crowded bool
+	// unread is whether nearly all of the load could share the intent.
+	unread bool
 }
 
 // busiest is zero unless the transaction has a busy key in the arc, or is paired and has a warm one.
@@ -142,7 +144,7 @@ func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, paired bool,
 		load := traffic.loadOn(useOf(op))
 		warm := paired && min(load, traffic.rates[useQuery]) >= warmReads
 		if (warm || load >= busyLoad) && load >= float64(busiest.load) && arc.Contains(op.Name.Position(app)) {
-			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() >= busyLoad || load >= crowdedLoad}
+			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() >= busyLoad || load >= crowdedLoad, load-traffic.rates[useOf(op)] < 1}
 		}
 	}
 	return busiest

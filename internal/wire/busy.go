@@ -15,6 +15,8 @@ type Postponed struct {
 	Load uint32
 	// Crowded is whether the key is to take no intent at all, so that a vote need not come before the others' yeses.
 	Crowded bool
+	// Unread is whether hardly anything but its like uses the key.
+	Unread bool
 	// Stalled is whether the arc has had votes for a while, and committed nothing.
 	Stalled bool
 }

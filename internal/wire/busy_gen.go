@@ -78,8 +78,8 @@ func (z *AskLast) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Body.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Body")
@@ -88,6 +88,7 @@ func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.At))
 	o = msgp.AppendUint32(o, z.Load)
 	o = msgp.AppendBool(o, z.Crowded)
+	o = msgp.AppendBool(o, z.Unread)
 	o = msgp.AppendBool(o, z.Stalled)
 	return
 }
@@ -100,8 +101,8 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Body.UnmarshalMsg(bts)
@@ -128,6 +129,11 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Crowded")
 		return
 	}
+	z.Unread, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unread")
+		return
+	}
 	z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Stalled")
@@ -139,6 +145,6 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Postponed) Msgsize() (s int) {
-	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }

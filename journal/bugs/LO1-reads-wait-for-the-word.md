@@ -6,7 +6,7 @@
 
 **Cause.** It is the price of [taking attempts back](../taking-back.md). A yes that may be taken back decides nothing, so coordinators can no longer end an intent between themselves.
 
-**Shows.** Beside a busy account that pays it once a second, 95% of a warm account's reads took 408 ms. The test's limit, which they used to keep, is 315.
+**Shows.** Beside a busy account that pays it once a second, 95% of a warm account's reads took 374 to 408 ms. The test's limit, which they used to keep, is 315.
 
 **Not built.** The client could vouch for the first arc as soon as that has voted. It could then no longer take the attempt back, and the busy account would be frozen in most cuts.
 
