@@ -53,6 +53,7 @@ The day's new figure comes from runs of 4 to 7 minutes, and the old from 34. So 
 One purge was followed by a second of 3 GB. We could not explain that, nor repeat it in two tries. [DA2](bugs/DA2-a-purge-rewrote-the-store.md) was a worse one.
 
 We filled an arc to 1.7 million records through about 20 kills and pauses, and every record read back right.
+Ringstress's `powercuts`, `fulldisk` and `midway` passed once each. Their arcs are small: no large arc has had its power cut, and no large store of 0.5 has been opened on a full disk.
 
 ## A quiet voter still writes 600 kB a second
 
