@@ -37,6 +37,8 @@ type trial struct {
 	quiet   time.Duration
 	fronts  bool
 	tangle  int
+	hot     int
+	firsts  int
 	zero    time.Duration
 	apps    [sides]*proc
 	appHost [sides]*host
@@ -76,6 +78,8 @@ type plan struct {
 	rate         float64
 	fronts       bool // the workers also use gateways, watch and list
 	tangle       int  // percent of the requests that go to a few twins, tallies and guarded appends
+	hot          int  // percent of the requests that go to one busy counter and one busy record
+	firsts       int  // percent of the requests that are a new client's first
 	remember     bool // each side's apps keep cohorts on disk for the next
 	seed         uint64
 	quiet        time.Duration // how long each round is watched after its last fault
@@ -91,7 +95,10 @@ func init() {
 		s.wan, s.phones = weather{delay: 10 * time.Millisecond, jitter: 6 * time.Millisecond, loss: 1, repeats: .2}, phones
 		return s
 	}
-	usual := shape{peers: 32, cohort: 19, standbys: 7, arcPeers: 16, hosts: true}
+	usual := shape{peers: 80, cohort: 19, standbys: 13, arcPeers: 64, hosts: true}
+	homes := far(usual, 4)
+	homes.mbit = 5
+	narrowArcs := shape{peers: 32, cohort: 19, standbys: 7, arcPeers: 16, hosts: true}
 	old := func(s shape) shape {
 		s.old = true
 		return s
@@ -134,7 +141,9 @@ func init() {
 		{name: "narrow", shape: far(small(9, 8), 0), rounds: "narrow", rate: 30},
 		{name: "eons", shape: far(small(9, 4), 2), rounds: "eons", rate: 20, tangle: 30},
 		{name: "chaos", shape: far(small(12, 6), 3), rounds: "chaos", rate: 40, tangle: 40},
-		{name: "default", shape: far(usual, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30},
+		{name: "default", shape: far(usual, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30, firsts: 10, remember: true},
+		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses", rate: 120, tangle: 30, hot: 85, firsts: 3, remember: true},
+		{name: "narrowarcs", shape: far(narrowArcs, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30},
 		{name: "promises", shape: small(14, 6), rounds: "crashes,disks,cuts,members", rate: 160},
 		{name: "fronts", shape: small(14, 6), rounds: "crashes,cuts,members", rate: 100, fronts: true},
 		{name: "backup", shape: small(12, 6), rounds: "crashes,members", rate: 30, beside: "exports,big,long"},
@@ -189,6 +198,9 @@ func init() {
 			flags.BoolVar(&p.fronts, "fronts", p.fronts, "also use HTTP, Redis, watches and listings")
 			flags.IntVar(&p.phones, "phones", p.phones, "of every ten peers, how many only dial out")
 			flags.IntVar(&p.tangle, "tangle", p.tangle, "percent of the requests that contend for a few keys across arcs")
+			flags.IntVar(&p.hot, "hot", p.hot, "percent of the requests that go to two busy keys, from many clients")
+			flags.IntVar(&p.firsts, "firsts", p.firsts, "percent of the requests that are a new client's first")
+			flags.Float64Var(&p.mbit, "uplink", p.mbit, "each peer's Mbit/s; needs -delay")
 			flags.DurationVar(&p.wan.delay, "delay", p.wan.delay, "one way. With 0, peers share a bridge and talk over TCP")
 			flags.DurationVar(&p.wan.jitter, "jitter", p.wan.jitter, "needs -delay")
 			flags.Float64Var(&p.wan.loss, "loss", p.wan.loss, "percent of the packets; needs -delay")
@@ -227,7 +239,7 @@ func judge(e *evidence) bool {
 
 func (p plan) run() bool {
 	say("seed %d, rounds %v, %v requests a second", p.seed, p.rounds, p.rate)
-	t := &trial{ring: newRing(p.name, p.shape), rng: rand.New(rand.NewPCG(p.seed, 0)), rate: p.rate, quiet: max(p.quiet, leastQuiet), fronts: p.fronts, tangle: p.tangle, zero: now(),
+	t := &trial{ring: newRing(p.name, p.shape), rng: rand.New(rand.NewPCG(p.seed, 0)), rate: p.rate, quiet: max(p.quiet, leastQuiet), fronts: p.fronts, tangle: p.tangle, hot: p.hot, firsts: p.firsts, zero: now(),
 		remember: p.remember, small: map[*peer]bool{}, seen: map[string]bool{}, upToDate: map[string]time.Duration{}}
 	t.e.Paused, t.e.Positions, t.e.Edits = map[int][][2]time.Duration{}, map[string]uint64{}, map[string][]edit{}
 	db := t.open()
@@ -333,6 +345,7 @@ func (t *trial) startApp(side int) {
 		t.oldLogs = len(t.logs)
 	}
 	t.apps[side] = spawn(t.dir+"/"+name+".log", t.appHost[side].wrap(get(os.Executable())+map[bool]string{true: ".old"}[t.old], "worker", "-app", t.app, "-history", t.logs[len(t.logs)-1],
+		"-hot", fmt.Sprint(t.hot), "-firsts", fmt.Sprint(t.firsts),
 		"-name", name, "-side", fmt.Sprint(side), "-rate", fmt.Sprint(t.rate/sides), "-zero", t.zero.String(), "-seed", fmt.Sprint(t.rng.Uint64()), fmt.Sprint("-fronts=", t.fronts),
 		"-tangle", fmt.Sprint(t.tangle), "-remember", map[bool]string{true: fmt.Sprint(t.dir, "/side", side, ".seen")}[t.remember])...)
 }

@@ -141,6 +141,7 @@ type shape struct {
 	powerCuts                         bool    // a kill also loses what was not synced. It needs diskMB
 	phones                            int     // of every ten peers, how many only dial out
 	wan                               weather // if it has a delay, hosts are joined by the wire
+	mbit                              float64 // each peer's uplink on the wire, or 0
 	old                               bool    // the ring begins on an earlier release
 
 	limits []string // for prlimit, if the peers are to have any
@@ -342,6 +343,7 @@ func (r *ring) addresses() (all []string) {
 func (r *ring) invite() *peer {
 	n := len(r.peerList())
 	p := &peer{host: r.newHost(false), n: n, home: fmt.Sprintf("%s/p%02d", r.dir, n), powerCuts: r.powerCuts}
+	p.uplink.limit(r.mbit)
 	if r.diskMB > 0 {
 		must(os.Mkdir(p.home+".disk", 0o755))
 		if size := fmt.Sprint(r.diskMB, "M"); r.fileSystem == "" {
@@ -519,6 +521,14 @@ func (p *peer) wipe() { fault("disk"); must(os.RemoveAll(p.home + "/data")) }
 
 // close stops everything and deletes the stores. Logs and histories stay.
 func (r *ring) close() {
+	if os.Getenv("GOCOVERDIR") != "" { // a peer that is killed writes no counts
+		each(r.live(), func(p *peer) {
+			was := p.disown()
+			was.signal(syscall.SIGTERM)
+			until(time.Minute, was.exited)
+			was.kill()
+		})
+	}
 	for _, p := range r.peerList() {
 		p.kill()
 	}

@@ -213,9 +213,13 @@ func init() {
 		side, rate, zero := flags.Int("side", 0, ""), flags.Float64("rate", 0, ""), flags.Duration("zero", 0, "")
 		seed, fronts := flags.Uint64("seed", 0, ""), flags.Bool("fronts", false, "")
 		tangle, memory := flags.Int("tangle", 0, ""), flags.String("remember", "", "")
+		hot, firsts := flags.Int("hot", 0, ""), flags.Int("firsts", 0, "")
 		return func() bool {
-			w := &worker{recorder: newRecorder(*app, *history, *side), zero: *zero, tangle: *tangle}
+			w := &worker{recorder: newRecorder(*app, *history, *side), zero: *zero, tangle: *tangle, hot: *hot, firsts: *firsts, memory: *memory}
 			w.db, w.other = get(ringcohort.Connect(w.app, ringcohort.Remember(*memory))), get(ringcohort.Connect(w.app, ringcohort.Remember("")))
+			for len(w.clients) < devices && w.hot > 0 {
+				w.clients = append(w.clients, get(ringcohort.Connect(w.app, ringcohort.Remember(""))))
+			}
 			if *fronts {
 				w.sights = get(os.Create(*history + ".sights"))
 				for n := range 2 {
@@ -242,12 +246,16 @@ func init() {
 
 type worker struct {
 	*recorder
+	crowd
 	db, other *ringcohort.Client
 	gateways  []*gateway // none, unless the fronts are tested
 	sights    *os.File
 	zero      time.Duration
-	tangle    int
-	busy      sync.Map // keys with a write open, which keeps the search for an order small
+	memory    string
+	// These are percentages of the requests.
+	tangle, hot, firsts int
+
+	busy sync.Map // keys with a write open, which keeps the search for an order small
 }
 
 // key draws from a window that slides by one key every 3 s.
@@ -259,6 +267,14 @@ func (w *worker) request(ctx context.Context, id string, rng *rand.Rand) {
 	c := call{ID: id, Kind: "reg"}
 	one := func(s step) { c.Steps = []step{s} }
 	ways, register := []any{w.db, w.other}, w.key(rng, "reg", 12) // the first way is tried first
+	db, hot := w.db, w.hot > 0 && rng.IntN(100) < w.hot
+	if w.firsts > 0 && rng.IntN(100) < w.firsts {
+		db = w.newcomer(rng)
+		defer db.Close()
+	} else if hot {
+		db = w.clients[rng.IntN(devices)]
+	}
+	ways[0] = db
 	if w.gateways != nil {
 		if c.Front = []string{"", "http", "http", "http", "redis", "redis"}[rng.IntN(6)]; c.Front != "" {
 			n := rng.IntN(2)
@@ -269,8 +285,12 @@ func (w *worker) request(ctx context.Context, id string, rng *rand.Rand) {
 		}
 	}
 	switch n := rng.IntN(100); {
+	case hot:
+		if ways, c = []any{db, w.other}, w.crowded(id, rng, db); c.Steps == nil {
+			return
+		}
 	case rng.IntN(100) < w.tangle:
-		if ways, c = []any{w.db, w.other}, w.tangled(id, rng); c.Steps == nil {
+		if ways, c = []any{db, w.other}, w.tangled(id, rng); c.Steps == nil {
 			return
 		}
 	case n < 5 && w.gateways != nil:
