@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,15 +97,15 @@ func (g *gateway) request(method, path string, limit time.Duration, header http.
 		return body, resp.Header, nil
 	}
 	var problem struct {
-		Code      ringcohort.Code
-		Detail    string
-		RequestID string `json:"request_id"`
+		Code, Reason ringcohort.Code
+		Detail       string
+		RequestID    string `json:"request_id"`
 	}
 	if json.Unmarshal(body, &problem) != nil || statuses[problem.Code] != resp.StatusCode ||
 		resp.StatusCode == 503 && resp.Header.Get("Retry-After") == "" || resp.StatusCode == 504 && problem.RequestID != req.Header.Get("Idempotency-Key") {
 		return nil, nil, fmt.Errorf("an undocumented answer: %s %s", resp.Status, body)
 	}
-	return nil, nil, &ringcohort.Error{Code: problem.Code, Message: problem.Detail}
+	return nil, nil, &ringcohort.Error{Code: cmp.Or(problem.Reason, problem.Code), Message: problem.Detail}
 }
 
 type jsonBytes struct {

@@ -12,7 +12,14 @@ import (
 	"github.com/lanternfield/ringcohort"
 )
 
+// reasonOf is empty for earlier releases, which give none.
+var reasonOf = func(*ringcohort.Error) ringcohort.Code { return "" }
+
+// codeOf says "full" of a possible resend too, whose own sending must then change nothing.
 func codeOf(err error) string {
+	if e, ok := errors.AsType[*ringcohort.Error](err); ok && reasonOf(e) == "full" {
+		return "full"
+	}
 	for code, target := range map[string]error{"not_found": ringcohort.ErrNotFound, "check_failed": ringcohort.ErrCheckFailed,
 		"unavailable": ringcohort.ErrUnavailable, "unknown": ringcohort.ErrOutcomeUnknown, "full": ringcohort.ErrFull} {
 		if errors.Is(err, target) {

@@ -149,7 +149,8 @@ func spoilSequels(real *evidence, pick func(*evidence, func(*call) bool) *call) 
 	}
 }
 
-// fullResends holds a write up until another client's resend of it has been told `full`, and room has been freed.
+// fullResends holds a write up until another client's resend of it has found no room, and room has been freed.
+// The first may then apply, so the resend must not have been told that nothing will.
 func fullResends(t *trial) {
 	value := strings.Repeat("x", 10_000)
 	for i := range 4 {
@@ -172,20 +173,20 @@ func fullResends(t *trial) {
 		lift, deliver := t.wire.detain(hub)
 		ctx, cancel := context.WithCancel(context.Background())
 		time.AfterFunc(time.Second, cancel)
-		_, err := db.Put(ctx, "{g}new", []byte(value), ringcohort.RequestID("upload"))
+		_, err := db.Append(ctx, "{g}new", []byte(value), ringcohort.RequestID("upload"))
 		db.Close()
 		lift()
-		out, status := run("put", "{g}new", value, "--request-id", "upload")
-		t.expect("full_is_said", err != nil && status == 1 && strings.Contains(out, "full"), "the first sending gave %v, and the resend status %d: %s", err, status, out)
+		out, status := run("append", "{g}new", value, "--request-id", "upload")
+		t.expect("full_is_said", err != nil && status == 76 && strings.Contains(out, "full"), "the first sending gave %v, and the resend status %d: %s", err, status, out)
 		for n := range min(stored, 4) {
 			run("delete", fmt.Sprint("{g}", n))
 		}
 		deliver()
 		time.Sleep(2 * time.Second)
-		out, status = run("get", "{g}new")
-		t.expect("full_not_applied", status == 3, "after `full`, a get gave status %d: %.80s", status, out)
-		out, status = run("put", "{g}new", value, "--request-id", "upload")
+		out, status = run("append", "{g}new", value, "--request-id", "upload")
 		t.expect("full_leaves_the_id_usable", status == 0, "with room, status %d: %s", status, out)
+		out, _ = run("get", "{g}new")
+		t.expect("exactly_once", strings.Count(out, value) == 1, "three sendings left %d items", strings.Count(out, value))
 	}
 }
 
