@@ -50,3 +50,29 @@ func (w *worker) crowded(id string, rng *rand.Rand, db *ringcohort.Client) call 
 func (w *worker) newcomer(rng *rand.Rand) *ringcohort.Client {
 	return get(ringcohort.Connect(w.app, ringcohort.Remember([]string{"", w.memory}[rng.IntN(2)])))
 }
+
+// stalls stops one arc for about as long as a client waits before it gives an attempt up, while the others serve.
+// The arc comes back as that client, or a finisher in its place, is deciding what became of the attempt.
+func stalls(t *trial) {
+	t.phase("arcs stall, and apps die or are cut off meanwhile", 0)
+	for range 24 {
+		stalled, side := t.voters(t.f()+1), t.rng.IntN(sides)
+		each(stalled, freeze)
+		time.Sleep(t.between(.5, 2.5))
+		undo := func() {}
+		switch t.rng.IntN(4) {
+		case 0:
+			t.killApp(side)
+		case 1:
+			undo = t.pauseApp(side)
+		case 2:
+			t.filter(t.part(t.appHost[side : side+1])[t.rng.IntN(2)])
+			undo = func() { t.filter() }
+		}
+		time.Sleep(t.between(0, 2))
+		each(stalled, thaw)
+		time.Sleep(t.between(0, 2))
+		undo()
+		time.Sleep(t.between(1, 3))
+	}
+}

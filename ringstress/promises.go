@@ -142,7 +142,7 @@ func init() {
 		{name: "eons", shape: far(small(9, 4), 2), rounds: "eons", rate: 20, tangle: 30},
 		{name: "chaos", shape: far(small(12, 6), 3), rounds: "chaos", rate: 40, tangle: 40},
 		{name: "default", shape: far(usual, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30, firsts: 10, remember: true},
-		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses", rate: 120, tangle: 30, hot: 85, firsts: 3, remember: true},
+		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses,stalls", rate: 120, tangle: 30, hot: 85, firsts: 3, remember: true},
 		{name: "narrowarcs", shape: far(narrowArcs, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30},
 		{name: "promises", shape: small(14, 6), rounds: "crashes,disks,cuts,members", rate: 160},
 		{name: "fronts", shape: small(14, 6), rounds: "crashes,cuts,members", rate: 100, fronts: true},
