@@ -41,7 +41,8 @@ func (t *trial) some(n int) []*peer {
 // voters gives n voters of one arc, its coordinator first.
 func (t *trial) voters(n int) (chosen []*peer) {
 	if _, ok := until(time.Minute, func() bool {
-		for _, p := range t.some(len(t.live())) {
+		all := t.some(len(t.live()))
+		for _, p := range append(slices.DeleteFunc(slices.Clone(all), t.seemsToFollow), all...) {
 			if s := t.status(p); s != nil {
 				for _, a := range s.Arcs {
 					others := slices.DeleteFunc(t.named(a.Voters), func(v *peer) bool { return v == p || v.running() == nil })
@@ -58,6 +59,13 @@ func (t *trial) voters(n int) (chosen []*peer) {
 		panic("no arc has a coordinator")
 	}
 	return chosen
+}
+
+// seemsToFollow goes by the last sample, which saves asking every peer of a large ring.
+func (t *trial) seemsToFollow(p *peer) bool {
+	t.watch.Lock()
+	defer t.watch.Unlock()
+	return t.sample[p] == nil || !slices.ContainsFunc(t.sample[p].Arcs, func(a arcStatus) bool { return a.Role == "coordinator" })
 }
 
 func each(peers []*peer, do func(p *peer)) {
