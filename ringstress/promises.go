@@ -97,7 +97,7 @@ func init() {
 	}
 	usual := shape{peers: 80, cohort: 19, standbys: 13, arcPeers: 64, hosts: true}
 	homes := far(usual, 4)
-	homes.mbit = 5
+	homes.mbit = 10
 	narrowArcs := shape{peers: 32, cohort: 19, standbys: 7, arcPeers: 16, hosts: true}
 	old := func(s shape) shape {
 		s.old = true
@@ -142,7 +142,7 @@ func init() {
 		{name: "eons", shape: far(small(9, 4), 2), rounds: "eons", rate: 20, tangle: 30},
 		{name: "chaos", shape: far(small(12, 6), 3), rounds: "chaos", rate: 40, tangle: 40},
 		{name: "default", shape: far(usual, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30, firsts: 10, remember: true},
-		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses,stalls", rate: 120, tangle: 30, hot: 85, firsts: 3, remember: true},
+		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses,stalls", rate: 100, tangle: 30, hot: 80, firsts: 3, remember: true},
 		{name: "narrowarcs", shape: far(narrowArcs, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30},
 		{name: "promises", shape: small(14, 6), rounds: "crashes,disks,cuts,members", rate: 160},
 		{name: "fronts", shape: small(14, 6), rounds: "crashes,cuts,members", rate: 100, fronts: true},
@@ -389,8 +389,8 @@ func (t *trial) hold(name string, seconds float64, cut []*peer, cutSides ...int)
 func (t *trial) monitor(stop, stopped chan bool) {
 	defer close(stopped)
 	log := get(os.Create(t.dir + "/cohorts.txt"))
-	for tick := time.Tick(1500 * time.Millisecond); ; {
-		live, taken, sample := t.live(), now(), map[*peer]*status{}
+	for n, tick := 0, time.Tick(1500*time.Millisecond); ; n++ {
+		live, taken, sample := t.toSample(n), now(), map[*peer]*status{}
 		parallel(8, len(live), func(i int) {
 			s := t.status(live[i])
 			t.watch.Lock()
@@ -418,6 +418,24 @@ func (t *trial) monitor(stop, stopped chan bool) {
 		case <-tick:
 		}
 	}
+}
+
+// toSample spares a large ring's cores: of the peers that do not vote, it gives a different quarter each time.
+func (t *trial) toSample(n int) []*peer {
+	live, voters := t.live(), map[string]bool{}
+	t.watch.Lock()
+	defer t.watch.Unlock()
+	if len(live) <= 40 || n == 0 {
+		return live
+	}
+	for i := range uint64(16) {
+		for _, c := range t.e.cohortsOf(i<<60|1, never, never) {
+			for _, id := range c.Voters {
+				voters[id] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(live, func(p *peer) bool { return (n+p.n)%4 != 0 && !t.unidentified(p) && !voters[p.id] })
 }
 
 func (t *trial) named(ids []string) (peers []*peer) {

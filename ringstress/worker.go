@@ -175,6 +175,9 @@ func (r *recorder) do(through any, c call, limit time.Duration) call {
 	} else if err != nil {
 		c.Message = err.Error()
 	}
+	if c.Code == "unknown" && strings.HasPrefix(c.Message, "this call changed nothing") {
+		c.Code = "unavailable" // the doubt is only about other calls with its id, and the record has them all
+	}
 	if h, ok := err.(hungUp); ok {
 		if c.HungUp, c.Code = true, "unavailable"; h.sent() {
 			c.Code = "unknown"
