@@ -27,7 +27,7 @@ var rounds = map[string]func(t *trial){
 	"withdrawals": withdrawals, "fullresends": fullResends, "datedids": datedIDs, "copiedhomes": copiedHomes, "cutsupermajority": cutSuperMajority,
 	"skew": skew, "blackouts": blackouts, "trips": roundTrips, "turnover": turnover, "seatfirst": seatFirst, "polls": polls, "relays": relays, "helpers": helpers,
 	"quotas": quotas, "health": health, "recoverall": recoverAll, "outlines": outlines, "floods": floods,
-	"stalls": stalls, "uplinks": uplinks, "newuplinks": newUplinks, "busyhosts": busyHosts, "lockless": lockless, "dialback": dialBack, "monthly": monthly,
+	"stalls": stalls, "rot": rot, "erasure": erasure, "uplinks": uplinks, "newuplinks": newUplinks, "busyhosts": busyHosts, "lockless": lockless, "dialback": dialBack, "monthly": monthly,
 }
 
 func (t *trial) f() int { return (t.cohort - 1) / 3 }

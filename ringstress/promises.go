@@ -174,6 +174,8 @@ func init() {
 		{name: "club", shape: unplugged, rounds: "crashes,splits", rate: 15, beside: "club"},
 		{name: "clubfronts", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "frontclub"},
 		{name: "recovergroups", shape: small(9, 64), rounds: "recover", rate: 15, beside: "followers,emptying,club"},
+		{name: "rot", shape: far(noStandbys(7, 7, 64), 0), rounds: "rot", rate: 15, beside: "big"},
+		{name: "erasure", shape: far(noStandbys(4, 4, 64), 0), rounds: "erasure", rate: 15, beside: "big"},
 		{name: "locals", shape: far(small(7, 3), 2), rounds: "crashes,cuts,splits", rate: 15, beside: "locals"},
 		{name: "outlines", shape: far(small(7, 3), 2), rounds: "outlines,splits", rate: 15, tangle: 30},
 		{name: "npm", shape: far(small(9, 4), 2), rounds: "crashes", rate: 15, beside: "npm"},

@@ -114,6 +114,7 @@ type peer struct {
 	id, home, addr string
 	position       uint64
 	powerCuts      bool
+	damaged        atomic.Bool // its store has been, so it may exit with status 1
 
 	mu     sync.Mutex
 	proc   *proc // nil while it is meant to be down
@@ -448,7 +449,7 @@ func (r *ring) start(p *peer, flags ...string) {
 			p.proc = nil
 		}
 		p.mu.Unlock()
-		if crashed {
+		if crashed && (!p.damaged.Load() || started.cmd.ProcessState.ExitCode() != 1) {
 			say("CRASH %v: %v", p, started.cmd.ProcessState)
 			r.mu.Lock()
 			r.crashes = append(r.crashes, fmt.Sprint(p, " ", started.cmd.ProcessState))

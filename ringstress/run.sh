@@ -11,7 +11,7 @@ mkdir -p "$out/build"
 cp "$here"/*.go "$here"/go.{mod,sum} "$out/build/"
 go mod edit -C "$out/build" -replace "github.com/lanternfield/ringcohort=$src"
 overlay=()
-if [[ "$*" =~ clocks|ages|naps|eons|oversleep|oldcheckpoint|unattended|datedids ]]; then
+if [[ "$*" =~ clocks|ages|naps|eons|oversleep|oldcheckpoint|unattended|datedids|erasure ]]; then
 	# Go ignores faketime. So these programs get a package time that adds the errors in the file that RINGSTRESS_CLOCK names.
 	# Since leaves the error out for a plain wall time, because the peer measures the kernel's stamps on packets with it.
 	time=$(go env -C "$src" GOROOT)/src/time
