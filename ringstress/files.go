@@ -42,7 +42,7 @@ func rot(t *trial) {
 		}
 		t.phase(fmt.Sprint(how, " ", pattern, " of ", rotting), 0)
 		each(rotting, func(p *peer) { t.supervise(p, 20*time.Second) })
-		t.current(rotting)
+		t.current(slices.Clone(rotting))
 	}
 	each(rotting, func(p *peer) { p.kill(); p.wipe(); t.start(p) }) // damage that nobody has read would end them later
 	t.measure("round_reached_its_case", 8, float64(spoilt), unbounded, "files spoilt")
