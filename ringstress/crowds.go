@@ -30,13 +30,13 @@ func (w *worker) crowded(id string, rng *rand.Rand, db *ringcohort.Client) call 
 	window := int((now() - w.zero) / hotFor)
 	counter, record := fmt.Sprint("tally/hot", window, "/a"), fmt.Sprint("reg/hot", window)
 	switch n, old := rng.IntN(100), w.lastRead.Load(); {
-	case n < 40:
+	case n < 22:
 		return call{ID: id, Kind: "tally", Steps: []step{{F: "add", Key: counter, Amount: 1}, {F: "put", Key: "once/" + id, Value: id}}}
-	case n < 60:
+	case n < 40:
 		return call{ID: id, Kind: "tally", Steps: []step{{F: "get", Key: counter}}}
-	case n < 64:
+	case n < 42:
 		return call{ID: id, Kind: "reg", Steps: []step{{F: "put", Key: record, Value: id}}}
-	case n < 76 && old != nil && old.Steps[0].Key == record:
+	case n < 48 && old != nil && old.Steps[0].Key == record:
 		read := old.Results[0]
 		return call{ID: id, Kind: "reg", Steps: []step{{F: "cas", Key: record, Value: id, Expect: read.Value, Version: read.Version}}}
 	}

@@ -73,7 +73,7 @@ func useTab(l *ringcohort.Local, id string, note func(tabNote)) {
 		}
 	}
 	note(read)
-	write := tabNote{Write: shelf + id, Edits: rand.N(4) == 0, Saw: string(record.Value)}
+	write := tabNote{Write: shelf + id, Edits: rand.N(12) == 0, Saw: string(record.Value)}
 	txn := ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpPut, Key: write.Write, Value: padded(id)}, {Kind: ringcohort.OpAdd, Key: shelf + "total", Amount: 1}}}
 	if write.Edits {
 		txn.Checks = []ringcohort.Check{{Key: shopRecord, Version: &record.Version}}
@@ -118,12 +118,12 @@ func locals(t *trial) func(context.Context) {
 			stop(i)
 		}
 		var clashes [sides][]ringcohort.Clash
-		for side := range sides {
+		parallel(sides, sides, func(side int) {
 			l := get(db.Local(shop, dir(side)))
 			t.persist("a sync", l.Sync)
 			clashes[side] = get(l.Status()).Clashes
 			l.Close()
-		}
+		})
 		saved := t.readShop(db)
 		saw := map[string]string{}
 		for side := range sides {

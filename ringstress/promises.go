@@ -142,7 +142,7 @@ func init() {
 		{name: "eons", shape: far(small(9, 4), 2), rounds: "eons", rate: 20, tangle: 30},
 		{name: "chaos", shape: far(small(12, 6), 3), rounds: "chaos", rate: 40, tangle: 40},
 		{name: "default", shape: far(usual, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30, firsts: 10, remember: true},
-		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses,stalls", rate: 100, tangle: 30, hot: 80, firsts: 3, remember: true},
+		{name: "crowds", shape: homes, rounds: "crashes,disks,cuts,pauses,stalls", rate: 120, tangle: 30, hot: 85, firsts: 3, remember: true},
 		{name: "narrowarcs", shape: far(narrowArcs, 4), rounds: "crashes,rollbacks,pauses,oneway,members", rate: 20, tangle: 30},
 		{name: "promises", shape: small(14, 6), rounds: "crashes,disks,cuts,members", rate: 160},
 		{name: "fronts", shape: small(14, 6), rounds: "crashes,cuts,members", rate: 100, fronts: true},
@@ -296,7 +296,7 @@ func (p plan) run() bool {
 	}
 	t.e.Faults, t.e.Cramped = maps.Clone(faults.by), p.diskMB > 0 || len(t.small) > 0
 	t.close()
-	t.expect("no_alarms_logged", t.alarms == nil, "%v", t.alarms)
+	t.expect("no_alarms_logged", len(t.alarms) == 0, "%v", t.alarms)
 	t.e.Calls, t.e.Crashes = t.history(), append(t.e.Crashes, t.crashes...)
 	must(os.WriteFile(t.dir+"/evidence.json", get(json.Marshal(t.e)), 0o644))
 	t.figures()
