@@ -25,7 +25,7 @@ var rounds = map[string]func(t *trial){
 	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts, "unattended": unattended,
 	"midway": midway, "stop": stopToUpgrade, "slowcopies": slowCopies, "latecopy": lateCopy,
 	"withdrawals": withdrawals, "fullresends": fullResends, "datedids": datedIDs, "copiedhomes": copiedHomes, "cutsupermajority": cutSuperMajority,
-	"skew": skew, "blackouts": blackouts, "trips": roundTrips, "turnover": turnover, "seatfirst": seatFirst, "polls": polls, "relays": relays, "helpers": helpers,
+	"skew": skew, "blackouts": blackouts, "trips": roundTrips, "turnover": turnover, "nostandby": noStandby, "polls": polls, "relays": relays, "helpers": helpers,
 	"quotas": quotas, "health": health, "recoverall": recoverAll, "outlines": outlines, "floods": floods,
 	"stalls": stalls, "rot": rot, "erasure": erasure, "uplinks": uplinks, "newuplinks": newUplinks, "busyhosts": busyHosts, "lockless": lockless, "dialback": dialBack, "monthly": monthly,
 }

@@ -160,7 +160,7 @@ func init() {
 		{name: "bridgeclocks", shape: far(small(10, 4), 0), rounds: "turnover", rate: 20, tangle: 40, remember: true},
 		{name: "remembered", shape: far(small(14, 8), 0), rounds: "ghosts", rate: 20, tangle: 30, beside: "visitors", remember: true},
 		{name: "trips", shape: far(noStandbys(16, 4, 4), 0), rounds: "trips", rate: 15},
-		{name: "seatfirst", shape: far(noStandbys(7, 7, 64), 0), rounds: "seatfirst", rate: 15},
+		{name: "nostandby", shape: far(noStandbys(7, 7, 64), 0), rounds: "nostandby", rate: 15},
 		{name: "polls", shape: far(small(9, 64), 0), rounds: "polls", rate: 15},
 		{name: "relays", shape: far(small(10, 64), 10), rounds: "relays", rate: 20, beside: "visitors"},
 		{name: "helpers", shape: far(noStandbys(13, 13, 64), 0), rounds: "helpers", rate: 20},

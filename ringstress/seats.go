@@ -29,37 +29,36 @@ func (t *trial) copying(peers []*peer) []*peer {
 	})
 }
 
-// seatFirst loses f voters for good, with no standby, and has newcomers copy for minutes. They must be seated within the minute,
-// count for nothing until their copies end, and then vote with no further change.
-func seatFirst(t *trial) {
+// noStandby loses f voters, with no standby, and has newcomers copy for minutes. The lost voters must keep their seats meanwhile,
+// so that their return ends an outage. Once the copies end, the newcomers take those seats.
+func noStandby(t *trial) {
 	db := t.throttle()
 	defer db.Close()
 	founders := slices.DeleteFunc(t.voters(t.cohort), func(p *peer) bool { return p.n < 2 })
-	dead, others := founders[:t.f()], founders[t.f():]
-	each(dead, func(p *peer) { p.beginLeaving().kill() })
+	lost, others := founders[:t.f()], founders[t.f():]
+	each(lost, (*peer).kill)
 	var newcomers []*peer
-	for range dead {
+	for range lost {
 		newcomers = append(newcomers, t.join())
 	}
 	since := now()
-	t.phase(fmt.Sprint(dead, " are gone, and ", newcomers, " copy slowly"), 0)
-	took, _ := until(3*time.Minute, func() bool { return t.seatsOf(newcomers) == len(newcomers) })
-	seated := now()
-	t.measure("seated_in_60s", 0, took.Seconds(), 60, "seconds until the newcomers had seats")
-	t.measure("round_reached_its_case", 1, float64(len(t.copying(newcomers))), unbounded, "seated peers that were still copying")
+	t.bear(fmt.Sprint(lost, " are gone, and ", newcomers, " copy slowly"), 60)
+	copying := t.copying(newcomers)
+	t.measure("round_reached_its_case", 1, float64(len(copying)), unbounded, "peers that were still copying")
+	t.measure("no_seat_without_a_copy", 0, float64(t.seatsOf(copying)), 0, "seats of those")
 
 	others[0].kill()
-	t.hold(fmt.Sprint(others[0], " is down too, so too few have a copy"), 12, nil)
-	for _, p := range t.copying(newcomers) {
-		for _, reach := range t.e.Holds[len(t.e.Holds)-1].Reach {
-			delete(reach, p.id)
-		}
-	}
-	t.start(others[0])
+	t.hold(fmt.Sprint(others[0], " is down too"), 8, nil)
+	each(lost, t.restart)
 	newcomers[0].kill()
 	t.start(newcomers[0])
-	t.bear(fmt.Sprint("it is back, and ", newcomers[0], " restarts"), 30)
+	t.bear(fmt.Sprint(lost, " are back, and ", newcomers[0], " restarts"), 24)
+	t.start(others[0])
+	t.current([]*peer{others[0]})
+	each(lost, func(p *peer) { p.beginLeaving().kill() })
 	each(newcomers, func(p *peer) { t.copied(p, since) })
+	took, _ := until(3*time.Minute, func() bool { return t.seatsOf(newcomers) == len(newcomers) })
+	t.measure("seated_in_60s", 0, took.Seconds(), 60, "seconds from the end of their copies until the newcomers had seats")
 	t.current(slices.Clone(newcomers))
 
 	down := others[:t.f()]
@@ -67,7 +66,6 @@ func seatFirst(t *trial) {
 	t.bear(fmt.Sprint(down, " are down, so every answer needs ", newcomers), 20)
 	t.intact(db, slowRecords)
 	each(down, t.restart)
-	t.measure("seated_cohort_is_final", 0, t.changesSince(seated), 0, "changes of voters after the seating")
 }
 
 // polls lets every other voter lose sight of one for longer than its grace, but only f at a time. Their reports add up only if old ones count.

@@ -56,10 +56,9 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P36 | A voter that is back within 30 s keeps its seat, unless a fourth voter is lost or one retires meanwhile. | promises, design/placement |
 | P37 | However long ago churn stopped, a ready peer takes a seat that is empty, or whose voter is absent, leaving, barred or out of room. | design/placement |
 | P38 | A cohort changes only once a super-majority of the next voters have shown within 5 s that they can vote, or enough entrants have to make up for those that go. | design/placement |
-| P39 | After a storm that leaves no standby, at most f peers are seated while they copy, and each votes when its copy ends, with no further change; one whose copy gains nothing for 30 s is replaced. | design/placement |
 | P40 | Up to f liars cannot gain seats that their positions do not give them, unseat live voters, keep a dead one seated or block a handoff. | design/placement, promises |
 | P41 | A peer that loses its seat keeps its data, and one that is leaving stays up, until it sees a later cohort commit without it. | design/agreement |
-| P42 | A copy needs more than f voters' signatures on one manifest, and a bucket is written only if its hash, size and range match. | design/copies |
+| P42† | A copy needs more than f voters' signatures on one manifest or its beginning, a bucket is written only if its hash, size and range match, and only the whole manifest ends a copy. | design/copies |
 | P43 | A copy resumes after a crash, moves little more than what differs, and ends over any link of 80 kbit/s, whatever lying holders do. | design/copies, promises |
 | P44 | A holder that replaces its copy keeps the old one until the new one is verified and on its disk, through a crash at any stage. | design/copies |
 | P45 | Swinging budgets move nothing: reach grows only after 1.6 times as much was affordable for a dwell of 5 minutes or more (or 1.15 times for 12 dwells), and a shed arc comes back only when a voter is lost. | design/placement |
@@ -82,10 +81,10 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P57† | A write that ends `unavailable` changed nothing and never will; any write that may still apply, through an earlier sending too, ends `outcome_unknown` with its id. | design/transactions |
 | P58† | After `outcome_unknown`, the same client's next read, listing, scan or write of those keys is final, as is that of the next client that shares its memory, even after a crash. | apps/go-client |
 | P59 | For any other client, a write of unknown outcome can land only until its arc has been serving for a minute. | apps/go-client |
-| P60† | Once a resend gets `full` or `too_large`, no earlier call applies. | apps/go-client |
+| P60† | A write that may be a resend and finds no room ends `outcome_unknown`, with the reason `full` or `too_large`; only a first sending is told `full`. | apps/go-client |
 | P61 | A dead client's transaction ends whole and frees its keys, by the coordinator after 1.5 to 5 s or by other voters from 20 s, while all its arcs have a super-majority. | design/transactions |
 | P62 | A transaction whose signer's card has expired or been revoked keeps its keys locked for at most a minute. | design/transactions |
-| P63 | Only transactions from a cut's first seconds lock keys in sound arcs until it heals, and a read locks only if every arc committed for it within 1.5 s. | design/transactions |
+| P63† | If an arc goes out, a transaction's keys in the others are free within 2 s, unless the last arc had its word, its sender is cut off too, or it has no hash locks. | design/transactions |
 | P64 | Names to 1 KiB, values and items to 1 MiB, and transactions to 128 keys, 512 ops, 512 checks, 4 MiB written and 4 MiB read from each arc work; more is `too_large` and changes nothing. | apps/limits |
 | P65 | All that an app stores counts against its quota, with an overdraft of at most 8 MiB in each arc; past it, writes get `full`. | design/transactions, threat-model |
 | P66 | A read in one arc, or a request that frees more than it stores, is always served, over a quota or in a full arc. | design/transactions |
@@ -146,8 +145,8 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P106 | `Transfer` moves a positive amount between two existing counters, all or nothing, with `Min` (0 by default) on the payer and `Max` on the payee. |  |
 | P107 | `Update` writes only if the version that it read still holds, and `AbsentSince` fails if the key was made and deleted since the mark. | apps/go-client |
 | P108 | Past 65,536 transactions or 512 MiB under way, a client gives `ErrUnavailable`. | apps/go-client |
-| P109 | A first contact takes 3 round trips to read and 5 to write. | promises, design/overlay |
-| P110 | A write's receipt verifies offline against the charter; an altered one or another app's is refused, and one of a resend or of retired keys is marked. | apps/go-client, promises |
+| P109† | A first contact takes 3 round trips to read, and 4 or 5 to write. | promises, design/overlay |
+| P110† | A write's receipt verifies offline against the charter, and proves every part of it whoever signed; an altered one or another app's is refused, and one of a resend or of retired keys is marked. | apps/go-client, promises |
 | P111 | Commands on keys exit 3 for `not_found`, 4 for `check_failed`, 75 for `unavailable`, 76 for `outcome_unknown` with the id to retry, and 1 for the other codes. | apps/cli |
 | P112 | If the file for `--receipt` cannot be made, nothing is sent; if saving fails after the write, the receipt goes to standard error and the status is 0. | apps/cli |
 | P113 | A guard such as `--min`, `--if-version` or `--request-id` is refused if it is empty or given twice, and numbers are decimal even with a leading zero. | apps/cli |
@@ -294,13 +293,13 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P216† | An address, at a door too, gets no more bytes than came from it until it echoes a random number, and a forged packet cannot end a link. | design/links |
 | P217 | A dial-back goes only to the host that asked for it, once in 5 s for each card, or four at once. | design/links |
 | P218 | No card can exhaust a peer with packets, connections, queries, waiting writes or costly messages; a message has at most 12 MiB and expands at most eightfold. | design/costs, CHANGELOG |
-| P219 | A liar that passes proposals on, or a false word about addresses, liveness or size, costs only time and changes no answer. | design/overlay, design/agreement |
+| P219† | A liar that carries shards or replies, or a false word about addresses, liveness or size, costs only time and changes no answer. | design/overlay, design/agreement |
 
 ## New since version 0.4
 
 | # | Promise | Source |
 |---|---|---|
-| P220 | A false word of a signer applies only a part that it may write in full, and gets no receipt; no word counts for members, loans, pins or accounts. | design/transactions |
+| P220 | An honest signer's write is whole or nothing wherever it dies. A false word applies or shows only a part that its signer may write in full, and gets no receipt; no word counts for members' writes, loans, pins or accounts. | design/transactions |
 | P221 | A write across arcs is signed only once each of them has committed a block in the last 10 s. | design/transactions |
 | P222 | Up to f liars cannot stretch an arc's beat past what its middle honest voter takes. | design/agreement |
 | P223 | A write that cannot be noted on disk first is `unavailable`. | CHANGELOG |
@@ -312,10 +311,23 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P229 | `revoke` exits 0 only once a super-majority of every arc has the revocation. | threat-model |
 | P230 | A peer whose clock is over 5 minutes out warns, is relieved and takes no seat. | design/placement |
 | P231 | `health` names the busiest and slowest arcs, and what slows them. | stewards/health |
+| P232 | No peer votes without a whole copy, so an arc serves once a super-majority of its seated voters are back. | design/placement |
+| P233 | A ring that is short of CPU takes no slow peer for dead, and sends no more for being slow. | promises |
+| P234 | A carrier can only delay, and lying carriers cost no more than having none, but for a few late rounds. | design/carriers |
+| P235 | An answer that several readers share is fresh for each, and each is judged by its own card. | design/carriers |
+| P236 | No entry can forge a proof, a time or an answer, or read more than its client signed, and that only for a minute. | design/entries |
+| P237 | An entry gives one app at most a quarter of its uplink, and a lying poster takes one place in the table. | design/entries |
+| P238 | A vote whose values are withheld from a block ends as the whole one would, and no stub is ever stored as a value. | design/transactions |
+| P239 | Chores take at most a quarter of an arc's time while it has writes. | design/transactions |
+| P240 | A local copy's read is the group at one instant, with its queued writes on top, and has every write saved before its `AsOf`. | apps/local |
+| P241 | A queued write applies exactly once, in order and however late, or becomes a clash, whichever of its processes is killed. | apps/local |
+| P242 | A queued put, delete, replace, expire or persist clashes if its key has changed since the copy showed it. | apps/local |
+| P243 | A removed member's copy gets nothing new, and a copy's file shows no name or value. | apps/local |
 
 ## Withdrawn
 
 | # | Was | Why |
 |---|---|---|
+| P39 | After a storm, peers are seated while they copy | No peer votes without a whole copy (P232) |
 | P187 | A ring keeps serving while it is upgraded one peer at a time | The ring stops once for rules 8 |
 | P188 | A peer that is put back on an older release keeps its data and carries on later | The older release refuses the home (P186) |
