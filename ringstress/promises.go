@@ -422,7 +422,7 @@ func (t *trial) monitor(stop, stopped chan bool) {
 	}
 }
 
-// toSample spares a large ring's cores: of the peers that do not vote, it gives a different quarter each time.
+// toSample spares a large ring's cores: it gives each voter every other time, and each other peer every tenth.
 func (t *trial) toSample(n int) []*peer {
 	live, voters := t.live(), map[string]bool{}
 	t.watch.Lock()
@@ -437,7 +437,9 @@ func (t *trial) toSample(n int) []*peer {
 			}
 		}
 	}
-	return slices.DeleteFunc(live, func(p *peer) bool { return (n+p.n)%4 != 0 && !t.unidentified(p) && !voters[p.id] })
+	return slices.DeleteFunc(live, func(p *peer) bool {
+		return !t.unidentified(p) && (n+p.n)%map[bool]int{true: 2, false: 10}[voters[p.id]] != 0
+	})
 }
 
 func (t *trial) named(ids []string) (peers []*peer) {
