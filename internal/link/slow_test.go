@@ -53,3 +53,25 @@ func TestACutOfAMinuteEndsAtOnceAndWithNoHandshake(t *testing.T) {
 	}
 	require.Equal(t, sessions, a.Process().Sessions())
 }
+
+func TestMessagesSoonTakeConnectionsOnceEitherEndLosesUDP(t *testing.T) {
+	t.Parallel()
+	for _, ownEnd := range []bool{true, false} {
+		w, a, others := talker(3)
+		affected := others[:3]
+		if ownEnd {
+			affected = others
+			a.BlockUDP()
+		}
+		for _, other := range others[:3] {
+			other.BlockUDP()
+		}
+		repeat(w, 4, time.Second, func() { a.propose(others, 100) })
+		for i, other := range affected {
+			before := other.Traffic().MessagesIn
+			a.propose([]*station{other}, 100)
+			w.Run(500 * ms)
+			require.Greater(t, other.Traffic().MessagesIn, before, "peer %d, own end %v", i, ownEnd)
+		}
+	}
+}

@@ -165,3 +165,6 @@ func (h *Host) land(from netip.AddrPort, port uint16, at time.Duration, payload 
 		s.receive(from, payload)
 	}
 }
+
+// BlockUDP sets HostConfig.BlocksUDP from now on.
+func (h *Host) BlockUDP() { h.config.BlocksUDP = true }
