@@ -20,6 +20,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Busy hosts](busy-hosts.md)
 - [Slow is not dead](slow-is-not-dead.md)
 - [The overlay's share of a cut](healing.md)
+- [The blows that a ring must bear](blows.md)
 
 ## Transactions and reads
 

@@ -42,3 +42,8 @@ Keep-alives were timed from a peer's start, so a ring that started at once sent 
 
 The goal of 5 s is missed when CPU is short. The first 5 s go to handshakes on connections (18% of the CPU, half of them pages' and clients'), to the blocks that returning holders replay (9%) and to lookups (6%).
 Two of those runs in three also break `serves` during the cut, with or without these changes.
+
+## The two arcs that took 80 s to settle
+
+That was the whole length of the lull, so they never settled in it. The run's record was not kept, and it was not reproduced: 1,280 simulated peers settled in 34 to 41 s on three seeds, 640 with long pauses in 36 to 41 s,
+and 160 with the full hot load in 24 and 34 s. The next run on the same hosts settled in 43 s. The likeliest cause is an overloaded arc that fed no standby, so that none was ready. That is a guess.

@@ -8,7 +8,7 @@
 
 **Showed.** There, 32 to 45% of writes went unanswered with a third of the cores that the ring needed. It still shows: on one simulated core, 40 peers in 4 arcs break `serves` 29 times in a run of 20 s, from the preload on. On eight they keep every promise.
 
-**Cause.** Not traced further. One arc alone does not collapse: 19 voters on one core saved all of 500 writes a second, and about 560 a second when sent 1,000 or 2,500, with no change of coordinator.
+**Cause.** Peers took each other for dead, and handshakes starved their loops. [That is mended](../slow-is-not-dead.md), and a ring is whole 10 s after it has enough CPU. With a third of it, real peers still answer only 9 to 22% of reads, and fewer writes. One arc alone does not collapse: 19 voters on one core saved all of 500 writes a second, and about 560 a second when sent 1,000 or 2,500, with no change of coordinator.
 Three fixes were tried for the shared case, and [none helped](../busy-hosts.md#what-failed).
 
 **Test.** `TestARingWithFarTooLittleCPUAnswersWhatItCan`, marked.
