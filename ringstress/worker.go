@@ -189,7 +189,7 @@ func (r *recorder) do(through any, c call, limit time.Duration) call {
 		}
 	}
 	if err == nil && reply.Receipt != nil && c.writes() && rand.N(20) == 0 {
-		if file, err := json.Marshal(reply.Receipt); !errors.Is(err, ringcohort.ErrUnconfirmed) {
+		if file, err := json.Marshal(reply.Receipt); !errors.Is(err, errUnconfirmed) {
 			c.Receipt = "valid"
 			if _, err := ringcohort.VerifyReceipt(r.app, get(file, err)); err != nil {
 				c.Receipt = err.Error()
@@ -394,3 +394,6 @@ func (w *worker) request(ctx context.Context, id string, rng *rand.Rand) {
 		}
 	}
 }
+
+// Earlier releases have no such error.
+var errUnconfirmed = errors.New("unconfirmed")
