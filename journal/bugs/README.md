@@ -23,6 +23,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BT3](BT3-one-pause-costs-an-arc-its-fast-line.md) | one pause kept a hot arc from its fast line for five minutes | fixed | `TestOnePauseDoesNotKeepAnArcFromItsOnlyFastLine` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
+| [CA1](CA1-a-slow-line-read-as-fibre.md) | a slow line measured itself as fibre, and kept a busy arc | fixed | `TestAMeasureThatThePacerRefutesKeepsNoRole` |
+| [CA2](CA2-a-long-message-excused-a-dead-coordinator.md) | a long message excused a dead coordinator | fixed | `TestACoordinatorThatDiesAsItBeginsALongMessageIsSoonComplainedOf` |
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
 | [CK2](CK2-a-large-value-comes-many-times.md) | on a slow line, a large value comes many times over | **open** | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
 | [CK3](CK3-an-upgrade-from-0.1-passed-for-a-reboot.md) | an upgrade from 0.1 passed for a reboot | fixed | `TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt` |
@@ -42,7 +44,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CP1](CP1-small-writes-fill-a-deep-buffer.md) | many small writes fill a slow home's uplink queue | **open** | `TestManySmallWritesKeepTheHomesQueueShort` |
 | [CP2](CP2-slow-newcomers-lag-after-a-burst.md) | newcomers on slow lines take minutes to catch up with a burst | **open** | `TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes` |
 | [CP3](CP3-the-last-standbys-refill-no-faster.md) | an arc that has run out of standbys refills no faster than any other | **open** | `TestAnArcThatHasLostEveryStandbySoonHasOneAgain` |
-| [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
+| [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed |  |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
 | [CR5](CR5-parked-proposals.md) | one voter's proposals for a far term slowed an arc for its whole epoch | fixed | `TestAVoterKeepsNoProposalOfATermThatNothingProves` |
@@ -85,6 +87,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
 | [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
 | [D11](D11-a-split-refunded-what-it-never-charged.md) | a split refunded what it had never charged | fixed | `TestRunningCountsEqualTheRecordsThroughSplitsAndGrants` |
+| [DA1](DA1-a-window-overshot-a-slow-line.md) | a copy's window overshot a slow line | fixed | `TestTheWindowStaysSmallOnASlowLine` |
+| [DA2](DA2-a-purge-rewrote-the-store.md) | a purge rewrote the store many times over | fixed |  |
 | [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside (also FG2) | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
 | [DK2](DK2-restored-data-went-unnoticed.md) | a restored `data/` went unnoticed once the numbers had started again | fixed | `TestRestoredDataIsNoticedThoughTheNumbersHaveStartedAgain` |
 | [DK3](DK3-no-wait-for-a-late-holder.md) | restored voters did not wait for a holder that was still starting | fixed | `TestRestoredVotersWaitForHoldersThatAreStillStarting` |
@@ -93,7 +97,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [DK6](DK6-another-peers-store-was-changed.md) | a peer changed another peer's store before refusing it | fixed | `TestAnotherPeersStoreIsLeftAsItWasThoughItIsDamaged` |
 | [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [E12](E12-outlines-lack-revoked-peers.md) | a device with only a checkpoint's outline talks to revoked peers | **open** | `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` |
-| [E32](E32-a-seat-without-a-vote.md) | a seat without a vote is not settled | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
+| [E32](E32-a-seat-without-a-vote.md) | with no standby left, a seat waits for a copy | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
+| [EN1](EN1-a-lying-entry-answered-first.md) | a lying entry that answered first cost seconds | fixed | `TestAnEntryThatAnswersFirstWithFalseAddressesIsCorrectedByTheNext` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -109,7 +114,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F13](F13-wider-guards.md) | two guards meant something wider | fixed | `TestADeviceGivenOneKeyDoesNotGetItsWholeGroup` |
 | [F14](F14-http-framing.md) | an HTTP/1.0 `PUT` saved an empty value, and a half-close cancelled a request | fixed | `TestAStalledCallerIsLetGo` |
 | [F15](F15-ordinary-files.md) | the founding steps, and files as people save them | fixed | `TestAcceptTakesACardWithAByteOrderMark` |
-| [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
+| [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed |  |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
 | [FA1](FA1-a-resend-was-told-to-take-a-new-id.md) | after a reset, a saved payment's resend was told to take a new id | fixed | `TestAResendAfterAResetIsNeverToldToTakeANewID` |
 | [FA2](FA2-faults-of-the-new-restore.md) | the new restore refused a backup that fitted, and had three more faults (also FA3, FA4) | fixed | `TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance` |
@@ -163,15 +168,15 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FO3](FO3-dead-standbys-hold-the-rules-back.md) | dead standbys hold an upgraded arc's rules back | **open** | `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` |
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
-| [FP3](FP3-a-late-answer-fails-the-next-write.md) | just after a late answer, a write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
+| [FP3](FP3-a-late-answer-fails-the-next-write.md) | just after a late answer, a write under an app's own id fails in a healthy ring | fixed | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
 | [FP4](FP4-two-restores-share-one-room.md) | of two restores at once in a full arc, the later can remove the accounts for good | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
 | [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | **open** | `TestAnImportsPaddingLeavesARunningAppItsQuota` |
-| [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
+| [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | fixed | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
 | [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
 | [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
 | [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed | `TestARestoreThatStopsLateInANewListResumes` |
-| [FS1](FS1-an-outage-after-a-late-answer.md) | after a late answer and an outage, a write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterALateAnswerAndAnOutage` |
+| [FS1](FS1-an-outage-after-a-late-answer.md) | after a late answer and an outage, a write under an app's own id fails in a healthy ring | fixed | `TestANamedWriteIsServedAfterALateAnswerAndAnOutage` |
 | [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md) | one write of a group's own key made a sorted page fetch every changed value | fixed | `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` |
 | [FS3](FS3-a-split-during-a-late-answer.md) | if an arc split while its answer was late, a write to its upper half failed | fixed | `TestANamedWriteIsServedInEachPartOfAnArcThatSplitWhileItsAnswerWasLate` |
 | [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | **open** | `TestARestoreThatStopsAmongTheAccountsResumes` |
@@ -220,9 +225,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J18](J18-forty-splits-made-a-snapshot-spin.md) | an arc that had split 40 times made a snapshot spin | fixed | `TestAnArcThatHasSplitFortyTimesIsRefusedAtOnce` |
 | [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed |  |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
-| [J23](J23-a-crowd-of-first-contacts.md) | a crowd of first contacts stops arcs on slow lines | **open** | `TestACrowdOfFirstContactsStopsNoArc` |
+| [J23](J23-a-crowd-of-first-contacts.md) | a crowd of first contacts stopped arcs on slow lines | fixed | `TestACrowdOfFirstContactsStopsNoArc` |
 | [J24](J24-too-little-cpu.md) | a ring with far too little CPU answers almost nothing | **open** | `TestARingWithFarTooLittleCPUAnswersWhatItCan` |
-| [J27](J27-an-arc-waits-for-a-copy.md) | an arc waits for a newcomer's copy, though its old voters are back | **open** | `TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack` |
+| [J27](J27-an-arc-waits-for-a-copy.md) | an arc waits for a newcomer's copy, though its old voters are back | fixed | `TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
 | [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
 | [J32](J32-a-learner-advised-recovery.md) | a learner that had missed handoffs advised `recover` | fixed | `TestALearnerWhoseVotersHaveAllLeftAdvisesNoRecovery` |
@@ -231,11 +236,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J37](J37-setup-gave-up-on-a-slow-peer.md) | `setup` gave up on a peer that was slow to start | fixed | `TestSetupWaitsForAPeerThatIsSlowToStart` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
-| [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
-| [J41](J41-pauses-fail-a-busy-account.md) | a busy account fails on machines that pause | **open** | `TestABusyAccountIsServedThoughItsMachinesPause` |
+| [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | fixed | `TestAnArcSettlesWithNoVoterCopyingAfterAQuarterIsLost` |
+| [J41](J41-pauses-fail-a-busy-account.md) | a busy account fails on machines that pause | fixed | `TestABusyAccountIsServedThoughItsMachinesPause` |
 | [J44](J44-dead-voters-among-phones.md) | an arc among phones keeps dead voters past the minute | **open** | `TestAnArcAmongMostlyPhonesReplacesItsLostVotersInAMinute` |
 | [J45](J45-a-crowds-flood-fails-another-app.md) | a flood from many clients fails another app's writes | **open** | `TestAFloodFromManyClientsStopsNoOtherApp` |
-| [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
+| [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | fixed | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
 | [J49](J49-lying-standbys-keep-a-dead-voter.md) | lying standbys kept a dead voter seated | fixed | `TestFourLyingStandbysCannotKeepADeadVoterSeated` |
 | [J50](J50-rare-failures-in-sweeps.md) | rare failures in sweeps | **open** | `TestANewcomerAmidMuchChurnGetsItsVote` |
@@ -265,7 +270,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN2](KN2-stock-client-added-twice.md) | a stock Redis client added twice | fixed | `TestAPipelineIsAnsweredWithinTheTimeoutUnlessItsLibraryWaits` |
 | [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
 | [KN4](KN4-late-import-undid-a-delete.md) | a killed import brought back a deleted key | fixed | `TestAnImportMakesNoKeyWithoutAMark` |
-| [KN5](KN5-full-and-then-applied.md) | a write applied after its only answer was `full` | fixed | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
+| [KN5](KN5-full-and-then-applied.md) | a write applied after its only answer was `full` | fixed |  |
 | [KN6](KN6-import-took-a-stump.md) | an import extended an app's own list, and took a file's first line for all of it | fixed | `TestAnAppsOwnEditIsNotTakenForAnImportsMark` |
 | [KN7](KN7-partial-export-replaced-the-whole-one.md) | a damaged partial export replaced the only whole one (also J9) | fixed | `TestADamagedPartialExportReplacesNoWholeOne` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
@@ -288,11 +293,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [L9](L9-growing-lists.md) | a long list that kept growing could not be read or watched (also T14) | fixed | `TestAListsMarkChangesWithAllButAppends` |
 | [L10](L10-slow-voter.md) | a voter on a slow line was sent the same blocks many times over | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [L11](L11-dead-replies.md) | a large value could not be read for minutes after a burst of gets | fixed | `TestALargeValueCanBeReadAgainAfterABurstOfGets` |
-| [LD1](LD1-a-known-crowd-delays-a-write.md) | a crowd that knows its arcs can time out another app's write | **open** | `TestACrowdThatKnowsTheArcsStopsNone` |
+| [LD1](LD1-a-known-crowd-delays-a-write.md) | a crowd that knew its arcs could time out another app's write | fixed | `TestACrowdThatKnowsTheArcsStopsNone` |
 | [LK1](LK1-evidence-in-another-order.md) | true evidence in another order stopped an arc's writes for good | fixed | `TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame` |
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
 | [LK3](LK3-the-door-amplified.md) | a door sent an unproved address three times what it got | fixed | `TestADoorSendsAnUnprovedAddressLessThanItGot` |
 | [LK4](LK4-decoding-ran-a-peer-out-of-memory.md) | one app ran a 1 GB peer out of memory | fixed | `TestMessagesThatSwellAreDecodedOnlyAsThereIsRoom` |
+| [LO1](LO1-reads-wait-for-the-word.md) | reads wait for the payer's word | **open** | `TestAWarmAccountsReadersWaitOnlyAsLongAsItsArcsNeed` |
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [M9](M9-a-client-spun-after-a-suspension.md) | a client on iOS would spin after its app was suspended | fixed | `TestAClientWhoseSocketIsTakenBackNeitherSpinsNorStops` |
 | [M10](M10-a-door-inflated-a-message.md) | under Node, a door could inflate a message a thousandfold, and delay exit | fixed |  |
@@ -344,6 +350,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
+| [OV1](OV1-a-window-grew-while-late.md) | the window of blocks grew while they were late | fixed | `TestALittleWorkTakesNoCreditForWhatEndsJustBeforeIt` |
 | [OP10](OP10-any-checkpoint-ends-a-lapse.md) | any checkpoint ended the wait of voters that had been replaced | fixed | `TestACheckpointEndsTheWaitForAMemberThatIsGone` |
 | [OP11](OP11-recover-picks-a-history.md) | `recover` gave up a second history without `--accept-loss` | fixed | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
 | [OP12](OP12-a-denied-account-was-listed.md) | after a restore, the roster showed an account that its member was denied | fixed | `TestTheRosterShowsAnAccountThatARestoreLeavesUnusable` |
@@ -462,7 +469,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [RU1](RU1-a-resend-after-full-failed-its-check.md) | a write that was told `full` had used its id up | fixed, with a limit | `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome` |
 | [RU2](RU2-an-idle-arc-kept-expired-keys-in-a-copy.md) | after an upgrade, an idle arc's changes kept an expired key | fixed | `TestALastPageHasAnIdleArcListTheTTLsOfEarlierRules` |
 | [RU3](RU3-a-last-arc-was-asked-to-keep-an-id.md) | a member asked an arc of rules 6 to keep its id | fixed |  |
-| [RV1](RV1-a-tied-change-of-council-is-not-sent.md) | a client can miss a change of council that tied with a revocation | **open** | `TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess` |
+| [RV1](RV1-a-tied-change-of-council-is-not-sent.md) | a client can miss a change of council that tied with a revocation | fixed | `TestARevocationAndAChangeOfCouncilMergeWhicheverDigestIsLess` |
 | [RV2](RV2-a-seats-copy-slows-writes.md) | a copy for an empty seat slows writes | **open** | `TestCopiesForEmptySeatsRaiseTheWriteP99ByATenthAtMost` |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
@@ -632,7 +639,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
-| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestANamedWriteFromASlowClockIsServedInAYoungRing` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed | `TestAResendThatFindsNoRoomIsToldThatItsOriginalMayYetApply` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
@@ -670,9 +677,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R900](R900-copy-window-on-a-slow-line.md) | a copy opens too many fetches on a slow line | fixed | `TestTheWindowStaysSmallOnASlowLine` |
 | [R910](R910-steward-answered-by-a-bridge.md) | a steward could draft a checkpoint from bridges | fixed | `TestAnOwnerThatTakesNoBridgesIsAnsweredOnlyWithALineage` |
 | [R911](R911-an-old-time-suits-a-slow-clock.md) | a liar can cost a client whose clock is hours slow its first write | a limit | `TestAnOldTimeThatSuitsASlowClockCostsOnlyTime` |
-| [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit | `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners` |
+| [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit |  |
 | [R913](R913-a-bridge-breaks-a-skip.md) | a true bridge could spoil the proof that it shortened | fixed | `TestABridgeFromTheMiddleOfALineageLeavesAProof` |
-| [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage (also KN16) | **open** | `TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack` |
+| [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage (also KN16) | fixed | `TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack` |
 | [R940](R940-hints-put-a-clock-out-of-bounds.md) | false hints put an honest voter's clock out of bounds | fixed | `TestFalseHintsCannotPutAnHonestClockOutOfBounds` |
 | [R941](R941-one-arc-holds-up-all-recoveries.md) | one arc's lost survivor held up the recovery of all | fixed | `TestAnArcThatLosesASurvivorInMidRecoveryHoldsUpNoOther` |
 | [R942](R942-an-address-of-many-relays.md) | one address could name any number of relays | fixed | `TestAFalseAddressCannotHaveItsReaderFloodAStranger` |
@@ -684,12 +691,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R948](R948-a-needless-compaction-fills-the-disk.md) | a needless compaction filled a nearly full disk | fixed | `TestTablesThatAwaitDeletionCauseNoCompaction` |
 | [R960](R960-slow-watchers-stale-state.md) | a slow watcher was given a state older than its last yield | fixed | `TestASlowWatcherIsNotGivenAStateThatItHasOverwritten` |
 | [R961](R961-a-check-reads-the-whole-value.md) | a watch's check reads the whole value from the voters' stores | a limit |  |
-| [R970](R970-all-helpers-rested.md) | lost packets put all of an arc's helpers to rest | fixed, with a limit | `TestHelpersThatAllSeemToFailAreNeverAllRestedForLong` |
+| [R970](R970-all-helpers-rested.md) | lost packets put all of an arc's helpers to rest | fixed, with a limit |  |
 | [R971](R971-watch-repeats-after-recovery.md) | a Go watch repeats its last state after a recovery | fixed | `TestAWatchRepeatsNoStateAfterARecovery` |
 | [R980](R980-a-remembered-cohort-hid-checkpoints.md) | a remembered cohort could hide the checkpoint that retired it | fixed | `TestARememberedCohortHidesNoCheckpointFromANewRun` |
 | [R981](R981-a-busy-capped-list-could-not-be-read.md) | a busy capped list of several pages could not be read whole | fixed | `TestACappedListIsReadWholeUnlessItsCapOvertakesTheReader` |
 | [R982](R982-a-middle-page-showed-trimmed-entries.md) | a page in the middle of a collection could show trimmed entries | fixed | `TestNoPageHasAnEntryThatWasTrimmedBeforeItsReadBegan` |
-| [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | fixed | `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc` |
+| [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | fixed |  |
 | [R1010](R1010-small-answer-holds-a-large-one.md) | a small answer kept a large one from being taken back | fixed | `TestAnswersThatNobodyWaitsForAreTakenBack` |
 | [R1030](R1030-quota-hides-room.md) | under a btrfs quota a peer could call its disk full while it had room | fixed | `TestMeetingAQuotaHidesNoRoom` |
 | [R1040](R1040-overload-barred-a-slow-voter.md) | overload got an honest voter barred | fixed | `TestOverloadGetsNoHonestVoterBarred` |
@@ -699,7 +706,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1051](R1051-read-rounds-flood-a-full-uplink.md) | read rounds flood a coordinator's full uplink | fixed | `TestRoundsThatKeepTimingOutAreGivenLonger` |
 | [R1052](R1052-a-relay-starves-what-it-passes-on.md) | a relay's own copy starves the sessions that it passes on | fixed | `TestARelayTakesTurnsBetweenItsOwnCopyAndThoseThatItPassesOn` |
 | [R1053](R1053-few-holders-over-tcp.md) | a peer with NAT and no UDP copies slowly | fixed | `TestACopyTakesLittleMoreThanItsLinkNeeds` |
-| [R1054](R1054-an-outage-slows-the-copy-that-would-end-it.md) | an outage slows the copy that would end it | fixed | `TestAnArcThatIsOutFirstEndsAsFewCopiesAsItNeeds` |
+| [R1054](R1054-an-outage-slows-the-copy-that-would-end-it.md) | an outage slows the copy that would end it | fixed |  |
 | [R1055](R1055-false-churn-parts-the-voters.md) | false churn gives the voters different last calls | fixed | `TestAReadyPeerIsSeatedThoughSomeVotersSeeFalseChurn` |
 | [R1060](R1060-https-pages-need-udp.md) | an HTTPS page needs WebTransport | a limit |  |
 | [R1061](R1061-dead-doors-shut-a-page-out.md) | five dead peers shut a page out of WebTransport | fixed |  |
@@ -735,12 +742,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1201](R1201-a-silent-leader.md) | a coordinator that sends no shortcuts fails payments | fixed | `TestABusyKeyStillServesIfItsCoordinatorSendsNoShortcuts` |
 | [R1202](R1202-simulated-tcp-outruns-a-downlink.md) | simulated TCP outran a full downlink | fixed | `TestNoNumberOfConnectionsOutrunsADownlink` |
 | [R1203](R1203-one-turn-for-two-classes.md) | a relay's two classes of copies shared one turn | fixed | `TestOneClassOfCopiesTakesNoTurnOfAnother` |
-| [R1204](R1204-a-liar-is-nearest-to-its-end.md) | a lying voter slows the copy that would end an outage | fixed | `TestAVoterCannotStayNearestToItsEnd` |
+| [R1204](R1204-a-liar-is-nearest-to-its-end.md) | a lying voter slows the copy that would end an outage | fixed |  |
 | [R1210](R1210-an-arcs-past-sent-again-and-again.md) | an arc's past was sent again and again on a slow line | fixed | `TestANewcomerOnASlowLineGetsTheArcsPastOnce` |
 | [R1211](R1211-one-lost-heartbeat.md) | one lost packet earned a healthy coordinator a complaint | fixed | `TestOverloadIsRefusedEarlyAndEndsWithItsCause` |
 | [R1320](R1320-recovered-arcs-wait-for-copies.md) | a recovered arc's empty seats wait for copies | **open** | `TestARecoveredArcFillsItsSeatsWithinAMinuteThoughCopiesAreSlow` |
 | [R1380](R1380-a-healing-sends-whole-lineages.md) | a healing sent every holder its whole lineage, many times | fixed | `TestAHealingSendsNoHolderItsWholeLineageAgain` |
-| [R1400](R1400-a-copy-overdrives-a-slow-uplink.md) | a copy overdrives a slow uplink | fixed | `TestAnArcThatIsOutFirstEndsAsFewCopiesAsItNeeds` |
+| [R1400](R1400-a-copy-overdrives-a-slow-uplink.md) | a copy overdrives a slow uplink | fixed | `TestACopyDoesNotOverdriveAnUplinkThatIsSlowerThanTheFirstGuess` |
 | [R1401](R1401-a-long-storm-settles-late.md) | a long storm settles late | fixed | `TestFindingAStrangerLongDeadIsNoChurn` |
 | [R1420](R1420-restore-brings-back-passes.md) | a restore brought back removed members' passes | fixed, with a limit | `TestMembersFromTheCommandLineSurviveExportAndImport` |
 | [R1421](R1421-setup-cannot-install-the-program.md) | `sudo ringcohort setup` could not install the program | fixed | `TestSetupInstallsAndStartsTheService` |
@@ -751,7 +758,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1443](R1443-large-values-hide-an-expiry.md) | a page of large values reported an expiry late | fixed | `TestALastPageOfLargeValuesStillWaitsForAnOverdueKey` |
 | [R1500](R1500-a-router-renews-a-broken-mapping.md) | a router renews a broken mapping for ever | fixed | `TestHomesBehindRealRouters` |
 | [R1600](R1600-a-hot-arc-stayed-on-cable.md) | a hot arc stayed on cable beside a voter on fibre | fixed | `TestJitterDoesNotHalveAFastLinesRate` |
-| [R1601](R1601-a-growing-load-waits-for-the-next-question.md) | a growing load waits for the next question about room | **open** | `TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers` |
+| [R1601](R1601-a-growing-load-waits-for-the-next-question.md) | a growing load waits for the next question about room | fixed | `TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers` |
 | [R1620](R1620-a-relayed-answer-called-dials-off.md) | an answer through a relay called a client's dials off | fixed | `TestAnAnswerThroughARelayCallsOffNoDial` |
 | [R1640](R1640-hot-accounts-are-undecided.md) | the checker can leave a hot account undecided (also J2) | fixed | `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun` |
 | [R1660](R1660-a-newcomer-starves-at-throttled-holders.md) | a newcomer starves at throttled holders | fixed | `TestNewcomersTakeTurnsAtThrottledHolders` |
@@ -760,7 +767,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1700](R1700-old-clients-no-longer-told.md) | old clients were no longer told that they are too old | fixed, with a limit |  |
 | [R1701](R1701-a-loss-that-is-over.md) | a restarted peer believed in a loss that was over | fixed | `TestARestartedPeerIsNotLeftWithReportsOfItsOwnAbsence` |
 | [R1702](R1702-write-off-blames-the-steward.md) | `write-off` could blame the steward when a named voter answered | fixed | `TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff` |
-| [R1720](R1720-an-uplinks-speed-is-learned-late.md) | an uplink's speed is learned late | **open** | `TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes` |
+| [R1720](R1720-an-uplinks-speed-is-learned-late.md) | an uplink's speed is learned late | fixed | `TestTheRoleLeavesAnUplinkThatHasSlowedWithinTwoMinutes` |
 | [R1740](R1740-lua-libraries-differ-at-their-edges.md) | more of Lua's functions gave other results than in Redis | fixed | `TestLibraryCallsGiveWhatRedisDoes` |
 | [R1741](R1741-a-recovery-excuses-a-late-arc.md) | the checker excused a late arc once it was recovered | fixed | `TestARecoveryStartsItsArcsClockAgain` |
 | [R1780](R1780-a-collapse-hangs-the-checker.md) | a collapsed run hung the checker | fixed |  |
@@ -820,6 +827,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [TE4](TE4-a-line-spread-an-outage.md) | a shared line spread one arc's outage | fixed | `TestAnotherCallersLostArcFailsNoScriptOnSoundKeys` |
 | [TE5](TE5-a-brief-read-of-a-busy-key-failed.md) | `EXISTS` of a busy key and a quiet one failed | fixed |  |
 | [TE6](TE6-an-answered-write-was-resent-before-the-close-was-read.md) | an answered write of a pipeline was resent before the close was read | fixed | `TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite` |
+| [TP1](TP1-a-delete-after-an-add.md) | a queued delete erased what another device had added | fixed | `TestADeleteAfterTheCopysOwnAddsClashesOnlyIfAnotherHasAddedToo` |
+| [TP2](TP2-a-read-went-on-after-its-retraction.md) | a read that had been taken back could still succeed | fixed | `TestAReadThatWasTakenBackIsOfOneInstant` |
 | [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
 | [TW1](TW1-a-resend-that-the-gateway-cannot-see.md) | a Redis resend that the gateway cannot see | **open** | `TestAResendThroughAnotherGatewayIsNotApplied` |
 | [TW2](TW2-a-newcomer-took-a-removed-members-account.md) | a newcomer took a removed member's account (`same-name`) | fixed | `TestMembersAndAccounts` |
@@ -850,6 +859,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [V41](V41-readers-exhausted-a-gateway.md) | sixty readers of one list killed a gateway | fixed | `TestCallersPastTheGatewaysMemoryAreRefusedUntilOthersHaveRead` |
 | [V42](V42-a-hot-key-beside-an-own-key.md) | a script on a hot key failed if it also had a key of its own | fixed | `TestScriptsThatShareOnlyAHotKeyDoNotDefeatEachOther` |
 | [V43](V43-writes-fill-a-deep-buffer.md) | a client's writes filled its home's uplink queue | fixed | `TestManyMiddlingWritesKeepTheHomesQueueShort` |
+| [V44](V44-a-cut-off-watch-never-rested.md) | a watch behind a dead line never rested | fixed | `TestAWatchBehindADeadLineRestsAndHasNewsSoonAfterItReturns` |
 | [V45](V45-asking-about-a-key-downloaded-it.md) | asking about a key downloaded it | fixed | `TestAnAnswerWithNoContentsFetchesNone` |
 | [V46](V46-sorted-fetched-names-again.md) | `Sorted` fetched a group's names again and again | fixed | `TestCallersThatComeTogetherShareOneListing` |
 | [V47](V47-commands-withdrew-each-other.md) | commands that ran side by side withdrew each other's writes | fixed | `TestAWriteThatAnotherDriverHasJustNotedIsWithdrawnOnlyIfItDoesNotEnd` |
