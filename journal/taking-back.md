@@ -43,7 +43,9 @@ Simulated, on cohorts of four, with only the traffic that meets locks. That is u
 With 19 voters and home uplinks (`ledgers.json`, seed 1, which takes 13 minutes), 67.6% became 96.5%. The last failure came 5.5 s after the healing, not 15, and `serves` is no longer broken.
 In the calm there, hot transfers went from 655 / 817 ms to 657 / 767, and the ledger's from 493 / 979 to 488 / 945.
 
-**The goal of 99.5% is missed.** Each step was run once, on the seeds that showed its fault:
+On 2,560 real peers with the target's whole traffic, one run answered 99.6% of the servable, against 86% in one without hash locks. Its last failure still came 30 s after the healing.
+
+**On this traffic alone the goal of 99.5% is missed.** Each step was run once, on the seeds that showed its fault:
 
 | Step | Answered, % |
 |---|---|
