@@ -45,3 +45,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [A record against every promise, after the last fix](promises-final.md) |
 
 Later: [the signer's word, the stop for rules 8, the beat and Redis resends](rules-8.md), whose scripts are kept. [The tests that changed with them](changed-tests-sixth.md) were reviewed too.
+Then [carriers, entries, new locks and the local copy](carriers-entries-and-locks.md), against [the list of promises](promises-list.md).
