@@ -102,4 +102,45 @@ Shards are two to six times quicker for the large write, and stop the small ones
 
 ## What it comes to
 
-RESULTS
+These include the windows that end overload, values apart and the other changes of the same day. They are simulated with no CPU charged: `knee -settle 6s -all -kind KIND -cohort COHORT -rates …`, with `-devices 2000` for reads.
+Each cell is the share that ended in 1.5 s at the goal's rate, on seeds 61 to 63, after lower steps. The goal is 99%. Before is the study's knee.
+
+| Load | No fibre: before; goal | In time | Median arc: before; goal | In time |
+|---|---|---|---|---|
+| Transfers on one account | 100; 800 | **83, 86, 85%.** 560 holds | 200; 1,400 | **64, 81, 79%.** 97 to 99% at 1,120 |
+| Puts of 1 kB | 140; 400 | 99, 100, **82%** | 200; 800 | 100, 100, 100% |
+| Transfers with histories | 100; 400 | **98,** 99.9, **76%** | 200; 800 | **87, 38%,** on two seeds. 560 holds |
+| CAS on one record | 100; 800 | 100, 100, 100% | 280; 2,200 | 100, 100, 100% |
+| Reads of one record | 800; 3,200 | 100, 100, 100% | 3,200; 6,400 | 99.8 to 100% |
+
+The no-fibre cells of the last two rows are from an earlier build, on seeds 51 to 53. That build missed the median's puts, CAS and reads on most of its seeds: 95 to 100%, 58 to 97%, and 63 to 100%. The median's reads here had 10 s to settle, not 6.
+The no-fibre account had met 800 on seed 1, which was tuned on. There the coordinator's own line is full: a quarter of it is shortcuts to other arcs, which nobody carries.
+
+**A jump from idle is missed.** From 1 a second to 400 puts with no fibre, 81% are in time in the first step, and then all. To 800 transfers on the median arc, 23% and then all. Two thousand new readers take 7 s.
+
+| When the coordinator is killed: `-kind hottest -share 0.1 -limit 5s -losses N` | Before | Now, on seeds 61 to 63 |
+|---|---|---|
+| The median arc, twice | 25% of the writes in 1.5 s after the second loss, and over 1% unanswered | all answered |
+| No fibre, once | it had collapsed already | 99.88%, all, all of that step's writes |
+
+Six freezes of a second with no fibre, and three with it, left nothing unanswered. An ordinary arc's writes on seeds 31 to 33, before the changes to packets, took 303 to 305 ms against 303 to 309 on fibre, and 368 to 370 against 352 to 356 on cable.
+
+**Liars.** Six that swallow leave 99.2% or more in time at 280 transfers a second on the median arc, though a fibre coordinator hardly needs carriers there. At 560 it does, on seed 61:
+
+| Six of the seven other reachable voters | Writes in time, in two steps of 6 s |
+|---|---|
+| never vote, with shards turned off | 1%; 26% |
+| never vote, but carry | 95%; 98% |
+| hold shards up and withhold ballots | 96%; 100% |
+| keep shards from a quarter of the voters and withhold ballots | 20%; 8% |
+
+So the last kind takes away what carriers give, and about no more. Begun 2 s after a cold start, the last two left 3 to 45% in time.
+
+**Real processes,** 19 peers with no fibre on four shared cores, one run each, with the study's `real-ramp.json --load 1.6` and `real-puts.json --load 1.43`:
+
+| Puts a second | Before: answered; p50 / p99 ms | Now |
+|---|---|---|
+| 448, after a ramp | 87.9%; 2,500 / infinite | all; 918 / 1,590 |
+| 400, from idle | 87.4%; 2,380 / infinite | all; 620 / 900 |
+
+[The hottest load with a power cut](../experiments/carriers/README.md) did not tell the builds apart: both answered 99.96% or more, on cores that were full. The account's row was not run on real processes.
