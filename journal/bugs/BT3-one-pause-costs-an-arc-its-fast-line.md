@@ -7,6 +7,6 @@ An earlier run left busy accounts unanswered for 30 s in a lull. That may have b
 
 **Fix.** That holds from a second deposition within five minutes. After the first it is 5 s. A voter that still stalls says no by itself.
 
-**Tests.** `TestOnePauseDoesNotKeepAnArcFromItsOnlyFastLine`, and `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc` as before.
+**Tests.** `TestOnePauseDoesNotKeepAnArcFromItsOnlyFastLine`. A boasting voter now keeps the role, as [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) says.
 
 **Cost.** A liar that boasts gets one more term. A fast voter that pauses twice in five minutes is still lost for five.

@@ -22,4 +22,4 @@ A trace showed seven of the eight live helpers with three strikes after 24 s. Ha
 **Limit.** Writes are slower while voters that return catch up. In a simulation with 19 voters, of which six had been down for 24 s, the median was 1.2 s from the fourth second to the eighth, with or without the fix, and all were saved.
 After ten seconds it was 0.3 to 0.8 s before the fix and 0.3 to 0.6 s with it, on four seeds. That cannot tell them apart, so it did not become a test.
 
-**Tests.** `TestHelpersThatAllSeemToFailAreNeverAllRestedForLong`, and `helpers`.
+**Tests.** `helpers`. The unit test went with the helpers, which [carriers](../carriers.md) replaced.

@@ -12,4 +12,6 @@ The liar could still get the role back at once from a successor that had not com
 
 A liar that keeps its blocks brisk, and refuses the rest as overload, is not caught. It must still serve each app 32 KiB in two timeouts, or all that voters relay.
 
-**Tests.** `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc`.
+**With [carriers](../carriers.md) such a liar keeps the role,** since its blocks no longer crawl. No write failed in a sample, and the median took 400 ms on 6 Mbit/s and about 520 on 3 and 2. So the test now bounds the wait, and no longer asks that the role moves.
+
+**Tests.** `TestAVoterThatBoastsOfItsUplinkCostsABusyArcLittle`.
