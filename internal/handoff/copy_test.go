@@ -359,3 +359,24 @@ func TestAnswersToAnotherQuestionAreIgnored(t *testing.T) {
 		require.True(t, w.run(time.Second, done), name)
 	}
 }
+
+// SD1
+func TestACopyThatTricklesGoesOnOnceACutHeals(t *testing.T) {
+	w := newWorld(t, 1, 7, 7)
+	w.fill(2000, 8<<10)
+	for _, holder := range w.peers {
+		holder.copier.Wrote()
+	}
+	k, done := w.addPeer(true).start()
+	require.False(t, w.run(8*time.Second, done), "set-up")
+	w.loss = 1
+	w.wait(12 * time.Second)
+	w.loss = 0
+	before, _ := k.Progress()
+	require.Positive(t, before, "set-up")
+	require.True(t, w.run(renewEvery+time.Second, func() bool {
+		after, _ := k.Progress()
+		return after > before
+	}))
+	require.True(t, w.run(time.Minute, done))
+}

@@ -28,6 +28,8 @@ type reputation struct {
 	gone               bool
 	// trickles is as in its last good piece. It then has one fetch at a time, which waits behind its other receivers'.
 	trickles bool
+	// reported is when it last answered a question.
+	reported time.Duration
 }
 
 // strike shuns a holder for a time that doubles. None is shunned for good, since bit rot, a slow

@@ -9,6 +9,7 @@
 **Showed.** `ringlab sim scenarios/target.json --load 0.1 --seed 81003`, with 7 standbys: one voter still had no copy 89 s after a tenth of the peers were lost.
 
 **Cause.** A copy takes at least what its lines need, and an arc may be larger than they carry in a minute.
+It can take twice that: after a quarter of an arc's 32 peers were lost, copies of 384 MB took 103 to 128 s and needed 62 ([J40](J40-slow-seated-copies.md)). That cause is not traced, and no test times such copies now.
 
 **What was tried.** [Seating first](../seat-first.md) fixed who the voters were in time, and no more. It made outages, and [is gone](../one-rule-for-seats.md), which brings back R25 and [R470](R470-a-change-for-each-copy.md) as parts of this bug.
 With 13 standbys it takes the loss of 14 holders in 32.

@@ -1,6 +1,6 @@
 # J40: seated copies take longer than their lines need
 
-**Fixed.** After a storm, voters that were seated while they copied can take twice as long as their own lines need. Their arc bears fewer absences meanwhile.
+**Fixed** as to voters only: the slow copies are now part of E32. After a storm, voters that were seated while they copied can take twice as long as their own lines need. Their arc bears fewer absences meanwhile.
 
 **Concerns** volunteers.
 

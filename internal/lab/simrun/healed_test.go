@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/report"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
@@ -14,9 +13,6 @@ import (
 // The windows begin 5 s after the healing. The peers that were cut off get their seats back in the last.
 func TestSlowUplinksFailNoWriteOnceACutHasHealed(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R1050", "later writes answered") {
-		return
-	}
 	text, err := os.ReadFile("../../../scenarios/cut-backlog.json")
 	require.NoError(t, err)
 	s, err := scenario.Parse(text, scenario.Overrides{Width: scenario.Narrow, Seed: new(uint64(4400))})
