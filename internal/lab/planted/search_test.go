@@ -44,7 +44,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"a vote on a new certificate is synced", agreement, search.Forked, []cut{{vote, "RoundOf(j.base.record) == v.rested", alwaysTrue}}},
 		{"a read is fresh", agreement, search.WrongAnswer, []cut{{"safety/read.go", "b.Touches(query)", alwaysFalse}}},
 		{"a closing cohort signs no entries", "TestNoLiarHarmsAClosingCohort", search.WrongAnswer, []cut{
-			{"safety/safety.go", "v.cohort.Closing()", alwaysFalse}, {"blocklog/log.go", "l.cohort.Closing() && len(bodies) > 0", alwaysFalse},
+			{vote, "!v.Serves()", alwaysFalse}, {"blocklog/log.go", "l.cohort.Closing() && len(bodies) > 0", alwaysFalse},
 		}},
 		{"a bridge needs an honest voter", "TestNoLiarForgesOrPreventsABridge", search.WrongAnswer, []cut{{"lineage/bridge.go", "c.Faults()+1", oneFewer}}},
 		{"no ttl counts from the past", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Fast < now.Add(-fastSlack)", alwaysFalse}}},
