@@ -77,7 +77,7 @@ func TestAnArcWithAQuarterTooLittleCPUAnswersAllAndKeepsItsCoordinator(t *testin
 		})
 		w.put("k", "v")
 		var calls []*simring.Call
-		for at := time.Duration(0); at < lasting; at += 3 * time.Millisecond {
+		for at := time.Duration(0); at < lasting; at += 2800 * time.Microsecond {
 			w.After(at, func() { calls = append(calls, w.app.Go(putOf(at.String(), "busy"))) })
 		}
 		before := w.CPU()
