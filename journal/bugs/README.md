@@ -696,13 +696,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R980](R980-a-remembered-cohort-hid-checkpoints.md) | a remembered cohort could hide the checkpoint that retired it | fixed | `TestARememberedCohortHidesNoCheckpointFromANewRun` |
 | [R981](R981-a-busy-capped-list-could-not-be-read.md) | a busy capped list of several pages could not be read whole | fixed | `TestACappedListIsReadWholeUnlessItsCapOvertakesTheReader` |
 | [R982](R982-a-middle-page-showed-trimmed-entries.md) | a page in the middle of a collection could show trimmed entries | fixed | `TestNoPageHasAnEntryThatWasTrimmedBeforeItsReadBegan` |
-| [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | fixed |  |
+| [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | fixed | `TestAVoterThatBoastsOfItsUplinkCostsABusyArcLittle` |
 | [R1010](R1010-small-answer-holds-a-large-one.md) | a small answer kept a large one from being taken back | fixed | `TestAnswersThatNobodyWaitsForAreTakenBack` |
 | [R1030](R1030-quota-hides-room.md) | under a btrfs quota a peer could call its disk full while it had room | fixed | `TestMeetingAQuotaHidesNoRoom` |
 | [R1040](R1040-overload-barred-a-slow-voter.md) | overload got an honest voter barred | fixed | `TestOverloadGetsNoHonestVoterBarred` |
 | [R1041](R1041-simulated-resends-had-no-bound.md) | simulated TCP resends had no bound | fixed | `TestOneFullDownlinkDoesNotStopAFloodedArc` |
 | [R1042](R1042-a-flood-rests-honest-helpers.md) | a flood rests honest helpers | **open** | `TestALongFloodKeepsItsRateThroughout` |
-| [R1050](R1050-a-cuts-backlog.md) | an arc fails writes while it works off a cut's backlog | **open** | `TestSlowUplinksFailNoWriteOnceACutHasHealed` |
+| [R1050](R1050-a-cuts-backlog.md) | an arc fails writes while it works off a cut's backlog | fixed | `TestSlowUplinksFailNoWriteOnceACutHasHealed` |
 | [R1051](R1051-read-rounds-flood-a-full-uplink.md) | read rounds flood a coordinator's full uplink | fixed | `TestRoundsThatKeepTimingOutAreGivenLonger` |
 | [R1052](R1052-a-relay-starves-what-it-passes-on.md) | a relay's own copy starves the sessions that it passes on | fixed | `TestARelayTakesTurnsBetweenItsOwnCopyAndThoseThatItPassesOn` |
 | [R1053](R1053-few-holders-over-tcp.md) | a peer with NAT and no UDP copies slowly | fixed | `TestACopyTakesLittleMoreThanItsLinkNeeds` |
@@ -791,6 +791,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [S17](S17-metered.md) | no real peer could be metered | fixed | `TestAMeteredPeerOffersNothingUntilItIsToldOtherwise` |
 | [SA1](SA1-new-voters-flood-their-links.md) | new voters fetched the same blocks over and over, while the arc was out | fixed | `TestNewVotersFetchTheLastBlocksOnce` |
 | [SA2](SA2-verified-copy-thrown-away.md) | joins during a burst put the whole arc out of reach, on fast links | fixed | `TestAVerifiedCopyIsNotGivenUpForOneOfTheNextEpoch` |
+| [SD1](SD1-a-trickle-stalls-after-a-cut.md) | a copy that trickled stood still for a minute after a short cut | fixed | `TestACopyThatTricklesGoesOnOnceACutHeals` |
 | [ST1](ST1-dropped-recovery-published.md) | a dropped recovery was published by signing its file again | fixed | `TestADroppedRecoveryIsNotPublishedFromItsFile` |
 | [ST2](ST2-dead-arc-is-healthy.md) | an arc that was out counted as healthy, and `recover --all` skipped it (also ST3, E48, J21) | fixed | `TestAnArcWhoseRunningVotersCannotServeIsOut` |
 | [ST4](ST4-revoke-stops-an-arc.md) | `revoke` stopped an arc when a running voter was out of the steward's reach | fixed | `TestARevocationDoesNotCountOnADeadVoterWhenAnotherIsOutOfReach` |
