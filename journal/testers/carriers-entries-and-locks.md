@@ -1,7 +1,7 @@
 # Carriers, entries, new locks and the local copy
 
 Tested while they were built, so the runs are of several commits. The numbers are those of [the list of promises](promises-list.md).
-No run on real processes lost a saved write or gave a wrong answer, but for TP1. **The promises about time held for a hot arc of 19 voters only in one short run, which had pauses and no restarts.**
+No run on real processes lost a saved write or gave a wrong answer, but for TP1. **With 19 voters, four of five runs missed a promise about time.** On the last commit the only miss was a few late refusals.
 
 ## Finds
 
@@ -26,10 +26,12 @@ With the defaults: 80 peers, 19 voters and 13 standbys.
 | `crowds -rate 44 -hot 70 -firsts 8 -rounds crashes,disks,cuts,stalls` | ce7c5036 | 53,697 | 651 | held | 67 of 22,637 refusals late; 12 of 60 phases not served; one of four rounds settled in 71 s |
 | `default -rate 14 -firsts 15 -rounds rollbacks,oneway` | 7df569f4 | 10,718 | 551 | held | 2 of 3,195 refusals late: 3.55 s for a deadline of 3 s |
 | `crowds -rate 36 -hot 70 -firsts 8 -rounds stalls` | d8e3fcb1 | 10,650 | 184 | held | held |
+| `crowds -rate 44 -hot 70 -firsts 8 -rounds crashes` | d8e3fcb1 | 9,259 | 334 | held | 7 of 2,690 refusals late. Settled 24 s after all restarted |
 
 Two more runs of `crowds` fell so far behind that they were stopped and not judged.
 In the second row, 97% of calls were served before the first fault, and 25 to 45% failed after it. The harness itself delivered 7% of packets late.
 So a lack of CPU may explain it, or the arc may not recover from overload. The runs do not tell these apart. The first two predate a fix to how an arc bounds its queues.
+After it, in the last row, 7% of calls failed in the 75 s after all peers restarted, the last at 58 s. The harness delivered 10% of packets late.
 
 The first row's peers were built with coverage, to see that the load sets off the new code. It counted 2,066 proposals in shards, 3,652 carried replies,
 1,246 shared reads, 967 reads through entries, 288 withheld values and 2,400 attempts taken back, the last once for each holder.
