@@ -5,7 +5,7 @@
 **Concerns** apps.
 
 **Since** helpers gave way to shards and [one window](../overload-feedback.md) sizes blocks, both causes below are gone, and their figures are history.
-On some seeds the rate still swings, for a reason that is not traced. The marked cases try 24 seeds, and a ledger's 90% of its best rate is now among them.
+On some seeds the rate still swings, for a reason that is not traced. The marked test tries 24 seeds.
 
 **Cause.** There were two, and one hitch on full uplinks sets off both.
 
@@ -23,9 +23,9 @@ On some seeds the rate still swings, for a reason that is not traced. The marked
 
 **Failed.** With no rest at all the rate still swung by a fifth or more, and a liar could hold up every block. Much more time for helpers let lying ones double the median wait.
 
-**Test.** `TestALongFloodKeepsItsRateThroughout`, marked. So is one app's rate in `TestOverloadIsRefusedEarlyAndEndsWithItsCause`, which wants 90% of the best for 10 s. It had passed by its seed's luck, and keeps 80% since a change to simulated handshakes moved the random draws. That case's other assertions still hold.
+**Test.** `TestALongFloodKeepsItsRateThroughout`, marked. One app's rate in `TestOverloadIsRefusedEarlyAndEndsWithItsCause`, which wants 90% of the best for 10 s, was marked too. It now passes on 24 seeds of 24.
 
-None of these mends that case, on 48 seeds:
+None of these mended that case, on 48 seeds:
 
 | | Seeds that fail | Saved a second: near capacity; flooded |
 |---|---|---|

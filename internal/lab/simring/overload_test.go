@@ -128,29 +128,9 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 	putsOf := func(bytes int) func(*loadRig) loadStream {
 		return func(l *loadRig) loadStream { return l.puts(0, bytes) }
 	}
-	oneApp := overload{homeArcs(1, 7, 5), 1, 4, putsOf(1250), 140}
-	ledger := overload{homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450}
-	for name, c := range map[string]overload{"one app's writes": oneApp, "a ledger": ledger} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := c.run(t)
-			f.checkAllButTheRate(t)
-			assert.Greater(t, 3*f.flood.answered(), 2*f.best.answered(), "the rate swings, but does not collapse")
-		})
-	}
-	t.Run("their rates", func(t *testing.T) {
-		t.Parallel()
-		if openbug.Fails(t, "R1042", "writes answered in the flood") {
-			return
-		}
-		for seed := uint64(1); seed <= 24 && !t.Failed(); seed++ { // not every one shows it
-			for _, c := range []overload{ledger, oneApp} {
-				c.ring.World.Seed = seed
-				c.run(t).checkRate(t)
-			}
-		}
-	})
 	for name, c := range map[string]overload{
+		"one app's writes":   {homeArcs(1, 7, 5), 1, 4, putsOf(1250), 140},
+		"a ledger":           {homeArcs(2, 7, 5), 1, 4, (*loadRig).transfersOfOneAccount, 450},
 		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 200},
 		"large writes":       {homeArcs(1, 7, 10), 4, 24, putsOf(100_000), 5},
 		"reads of every key": {homeArcs(1, 7, 5), 1, 50, (*loadRig).getsOfEveryKey, 250},
