@@ -74,3 +74,16 @@ With 13 peers on two cores, in shares of the peers' CPU:
 | encoding blocks again | 6 | signatures | 7 |
 
 Every voter hashes each answer's whole value, though a round has many equal ones under Zipf's law. A stored digest would spare that.
+
+### Rates
+
+`experiments/side-by-side/versus.sh ringcohort etcd`, on a 32-core VM that ran nothing else. Version 0.5 and df92b1fd took turns, three times. The first run of 0.5 lost 7 to 12 s of CPU to other tenants in each work.
+
+| A second | Version 0.5 | etcd beside it | df92b1fd | etcd beside it |
+|---|---|---|---|---|
+| Puts | 25,228; 36,699; 43,175 | 28,065; 28,977; 32,537 | 31,225; 33,638; 38,628 | 26,492; 28,892; 34,827 |
+| Transfers | 5,488; 7,090; 8,249 | 3,777; 4,063; 4,255 | 4,165; 6,165; 8,710 | 3,957; 3,931; 4,110 |
+| Gets | 243,846; 253,214; 282,031 | 126,965; 139,376; 143,815 | **89,589; 95,827; 156,007** | 135,893; 156,577; 157,864 |
+| Our gets' p99, ms | 134; 144; 122 | | **2,472; 2,349; 1,374** | |
+
+**Gets fell to 0.38 of what they were.** The peers kept 7 to 9 of their 12 cores busy, where they had kept 11. Writes' medians lie within the old ranges.
