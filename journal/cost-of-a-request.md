@@ -87,3 +87,12 @@ Every voter hashes each answer's whole value, though a round has many equal ones
 | Our gets' p99, ms | 134; 144; 122 | | **2,472; 2,349; 1,374** | |
 
 **Gets fell to 0.38 of what they were.** The peers kept 7 to 9 of their 12 cores busy, where they had kept 11. Writes' medians lie within the old ranges.
+
+We suspected the window of read rounds: each new read searches the late rounds, and 80 ms of slack may starve an arc that is short of CPU. `experiments/overload/read-slack.patch` mends both. On another such VM, gets alone, in turn:
+
+| | Gets a second | p99, ms |
+|---|---|---|
+| 9942cd39 | 109,144, on a host that was short of CPU; 269,402; 288,411 | 534; 341; 246 |
+| With the patch | 245,172; **92,442**; 237,896 | 363; **2,103**; 742 |
+
+So the patch was not taken. Gets can still reach their old rate, but some runs fall into a slow state, with or without it. Its cause is not traced. The median wait stays at 44 ms in that state, so probably only some arcs or clients are in it.
