@@ -75,6 +75,25 @@ func TestPeersBehindNATServeCopies(t *testing.T) {
 	require.True(t, held && !arc.Copying && arc.Bytes > 0, "%+v", arc)
 }
 
+// The loss of one peer in five is a wide one, and the relay is then the only peer that can vouch for a newcomer.
+func TestANewcomerIsSeatedThroughTheOnlyRelayAfterALoss(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		peers := []simring.PeerConfig{{Link: homeLine}, closedHome, closedHome, closedHome}
+		w := newWorld(t, simring.Config{World: sim.Config{Seed: seed}, Peers: peers, Arcs: 1, Settings: wire.DefaultSettings})
+		w.fill(20)
+		w.Join(simring.PeerConfig{Link: homeLine, Metered: true}).Process().LimitRelaying(false, 0)
+		w.Run(20 * time.Second)
+		w.Peers[0].Kill()
+		w.Run(20 * time.Second)
+		newcomer := w.Join(closedHome)
+		require.True(t, w.Await(20*time.Second, func() bool {
+			arc, held := w.arcOf(newcomer, "key0")
+			return held && !arc.Copying && arc.Bytes > 0
+		}), "seed %d", seed)
+	}
+}
+
 // BenchmarkRelayedArc reports simulated waits.
 func BenchmarkRelayedArc(b *testing.B) {
 	for seed := uint64(21); seed <= 23; seed++ {

@@ -56,6 +56,7 @@ type table struct {
 
 	span     span // where every live peer should be known
 	live     int  // live neighbours
+	guides   int  // those of them that can be dialled
 	isolated bool // no live peer can be reached directly
 	stale    bool // ties need working out again
 	arranged time.Duration
@@ -257,11 +258,14 @@ func (t *table) retie() {
 		e.ties &= member | coordinated
 	}
 	t.span = span{first: t.tieNeighbours(-1), last: t.tieNeighbours(1)}
-	t.live = 0
+	t.live, t.guides = 0, 0
 	complete := true
 	for _, e := range t.ring[1:] {
 		if e.state == up && e.has(neighbour) {
 			t.live++
+			if e.dialable() {
+				t.guides++
+			}
 		} else if e.state == up {
 			complete = false
 		}
