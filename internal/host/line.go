@@ -6,6 +6,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// LocalRate, in bytes a second, is the Pace of a peer whose fellows are all on its own machine or network.
+// Nothing that it sends them crosses an uplink, and they share the one that there is, so none can relieve another.
+const LocalRate = 125e6
+
 // Line is what a host knows of its own network.
 type Line interface {
 	// LacksUDP reports whether all that it has lately sent had to take TCP.

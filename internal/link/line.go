@@ -4,11 +4,36 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// LacksUDP reports whether no packet has been acknowledged lately.
-func (e *Endpoint) LacksUDP() bool { return e.fallback.answered < e.carrier.Elapsed()-blockedFor }
+// reach is until when a peer counts as sending to near peers, and to others. A liar can seem near, but cannot make another seem so.
+type reach struct{ nearUntil, farUntil time.Duration }
+
+// noteReach follows each message, whose session may be nil. A peer that does not answer either way says nothing.
+func (e *Endpoint) noteReach(s *session, to host.Addr, now time.Duration) {
+	switch timed := s != nil && s.delay.timed; {
+	case !e.isPeer || to.Link != 0:
+	case timed && s.near():
+		e.reach.nearUntil = now + blockedFor
+	case timed || e.carrier.Connected(to):
+		e.reach.farUntil = now + blockedFor
+	}
+}
+
+func (s *session) near() bool { return s.delay.timed && s.delay.leastRTT < nearRTT }
+
+// local is as for host.LocalRate. The pacer then sends nothing, and so knows nothing.
+func (e *Endpoint) local() bool {
+	now := e.carrier.Elapsed()
+	return now < e.reach.nearUntil && now >= e.reach.farUntil
+}
+
+// LacksUDP reports whether no packet has been acknowledged lately, though some were wanted.
+func (e *Endpoint) LacksUDP() bool {
+	return !e.local() && e.fallback.answered < e.carrier.Elapsed()-blockedFor
+}
 
 // Backlog is how long the pacer will hold what is ready to leave, but for bulk.
 func (e *Endpoint) Backlog() time.Duration { return e.backlogUpTo(math.MaxInt) }
@@ -69,14 +94,19 @@ func (e *Endpoint) backlogUpTo(bytesEach int) time.Duration {
 }
 
 // Pace is the bytes a second at which a backlog leaves. A burst can make the pacer's rate far too high for a while.
-func (e *Endpoint) Pace() float64 { return min(e.uplink.rate, e.uplink.capacity) }
+func (e *Endpoint) Pace() float64 {
+	if e.local() {
+		return host.LocalRate
+	}
+	return min(e.uplink.rate, e.uplink.capacity)
+}
 
 // Hope is the pacer's rate, which is only a cautious start until that has met a queue.
 func (e *Endpoint) Hope() float64 {
 	if !e.uplink.foundCapacity {
-		return max(e.uplink.rate, hopedRate)
+		return max(e.uplink.rate, hopedRate, e.Pace())
 	}
-	return e.uplink.rate
+	return max(e.uplink.rate, e.Pace())
 }
 
 // Queueing is the delay that the last packets met once they had left, as in a modem's queue.

@@ -83,7 +83,7 @@ func (s *session) newestAddr() host.Addr {
 // takesConnection reports whether there is a connection that is better for a message than a working session.
 func (e *Endpoint) takesConnection(s *session, to host.Addr, m *Message, now time.Duration) bool {
 	switch {
-	case s.delay.timed && s.delay.leastRTT < nearRTT:
+	case s.near():
 		// On one machine or network TCP loses nothing and fills no uplink, and the kernel carries it for far less.
 		return e.connect(s, to, now, connectTime)
 	case s.width.narrow() && len(m.Bytes) > narrowBytes:

@@ -216,6 +216,10 @@ func shareOf(rate, arc, beside float64) float64 {
 
 // measure times the uplink within measureTime, unless that was done lately. It reports whether the rate is known now.
 func (u *Uplink) measure(members *roster.Roster) bool {
+	if u.Line != nil && u.Line.Pace() >= host.LocalRate { // a probe would read only how busy the machines are
+		u.rate = host.LocalRate
+		return true
+	}
 	if u.Elapsed() < u.nextTrial {
 		return u.rate > 0
 	}

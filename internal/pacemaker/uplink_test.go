@@ -52,3 +52,17 @@ func TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers(t *testing.T) {
 	require.Equal(t, -1, l.send(3*time.Second, 1.5e6))
 	require.Equal(t, 2, l.send(3*time.Second, 3e6), "the voter to which the role goes")
 }
+
+// localLine is that of a peer whose fellows are on its own network.
+type localLine struct{ pacedLine }
+
+func (localLine) Pace() float64 { return host.LocalRate }
+func (localLine) Hope() float64 { return host.LocalRate }
+
+// Probes there read only how busy each machine was, so every arc's role used to go to the one whose probe was luckiest.
+func TestRolesOnALocalNetworkDoNotFollowProbes(t *testing.T) {
+	l := &line{voter: newVoter(t, 0), bytesPerSecond: 6e6, willing: []int{2}}
+	l.machine.Uplink.Line = localLine{}
+	require.Equal(t, -1, l.send(10*time.Second, 15e6))
+	require.Zero(t, l.probes)
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
 	"github.com/lanternfield/ringcohort/internal/spread"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -299,4 +300,12 @@ func TestACoordinatorCannotFillACarriersUplink(t *testing.T) {
 	require.Empty(t, carried(1<<20))
 	v.queue = 10 * rtt
 	require.Empty(t, carried(1000))
+}
+
+func TestALateCoordinatorOnALocalNetworkNeedsNoCarriers(t *testing.T) {
+	c := newCoordinator(t, host.LocalRate)
+	c.late = rtt
+	require.Nil(t, c.propose(laden).manifest)
+	c.pace /= 2
+	require.NotNil(t, c.propose(laden).manifest)
 }

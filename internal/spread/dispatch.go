@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -17,6 +18,7 @@ const ownWeight = 3
 
 // A coordinator whose loop runs late is relieved too, of proposals of manyPackets. Shorter ones would cost the arc
 // two thirds more packets as shards, which would do harm if all of its machines were busy.
+// On a local network, the kernel sends a whole one for less than it costs to cut it up.
 const manyPackets = 6
 
 // carried is a proposal that went as shards.
@@ -43,7 +45,7 @@ func (s *Sender) dispatch(p *wire.Proposal) int {
 	need, all := shape(size)
 	whole := sendTime(size*bits.OnesCount64(viaShards), pace)
 	cost := whole + ownWeight*min(queue, whole)
-	if need >= manyPackets {
+	if need >= manyPackets && pace < host.LocalRate {
 		late := s.Lateness()
 		cost, queue = cost+ownWeight*late, queue+late
 	}
