@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -44,8 +45,9 @@ type App struct {
 	// Members is whether the app can have members, and so has secrets for each group. Naming is the one that a member's file shares with the owner's.
 	Members bool          `json:"members,omitzero"`
 	Naming  identity.Seed `json:"naming_secret,omitzero"`
-	// Peers are where lookups begin.
-	Peers []wire.Hint `json:"peers"`
+	// Peers are where lookups begin. A large ring's file also has Entries, which come first.
+	Peers   []wire.Hint     `json:"peers"`
+	Entries courier.Entries `json:"entries,omitempty"`
 
 	// seen is set by WithSeen, and is not saved.
 	seen []wire.Hint
@@ -98,6 +100,7 @@ func (a *App) device(scheme identity.Scheme, groups []string, card wire.Device, 
 	device := *a
 	device.Sealing, device.Peers, device.Signing = slices.Clone(a.Sealing), slices.Clone(a.Peers), identity.NewSeed()
 	card.Key = scheme.Signer(device.Signing).Key()
+	device.Entries = a.Entries.Draw(card.Key, courier.DeviceEntries)
 	if !expires.IsZero() {
 		card.Expires = wire.TimeOf(expires)
 	}

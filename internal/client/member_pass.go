@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -73,6 +74,7 @@ func NewGuest(owner *App, scheme identity.Scheme, signing identity.Seed, pass wi
 // OnRingOf gives a file another's way into the ring.
 func OnRingOf(file, other *App) *App {
 	file.Ring, file.Charters, file.Peers = other.Ring, other.Charters, slices.Clone(other.Peers)
+	file.Entries = other.Entries.Draw(file.Grant.Holder(), courier.LinkEntries)
 	return file
 }
 

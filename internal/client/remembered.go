@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -38,20 +37,3 @@ func (a *App) AddRemembered(path string) error {
 
 // WithSeen gives a file's clients some remembered peers to begin at too.
 func WithSeen(a *App, peers []wire.Hint) { a.seen = peers }
-
-// seeds takes the remembered peers and the file's in turn, since either list may be stale. Each is shuffled,
-// so that no peer is everyone's first.
-func (a *App) seeds(random *rand.Rand) (all []wire.Hint) {
-	lists := [][]wire.Hint{slices.DeleteFunc(slices.Clone(a.seen), func(h wire.Hint) bool { return slices.Contains(a.Peers, h) }), slices.Clone(a.Peers)}
-	for _, list := range lists {
-		random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
-	}
-	for i := range max(len(lists[0]), len(lists[1])) {
-		for _, list := range lists {
-			if i < len(list) {
-				all = append(all, list[i])
-			}
-		}
-	}
-	return all
-}

@@ -42,7 +42,7 @@ func (c *Client) knock() {
 		return
 	}
 	working, untried, _ := c.courier.Known()
-	peers := c.seeds
+	peers := c.seedsToward(0)
 	if known := append(working, untried...); r.knocks%2 == 0 && len(known) > 0 || len(peers) == 0 {
 		peers = known
 	}

@@ -293,3 +293,33 @@ func TestAnEntryThatAnswersFirstWithFalseAddressesIsCorrectedByTheNext(t *testin
 	require.Less(t, w.trips(sim.HostConfig{}, put), 5.6)
 	require.Less(t, w.trips(page, put), 6.6)
 }
+
+func TestALargeAppsDevicesOverrunNoEntry(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(96), Arcs: 16, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+	require.NoError(t, err)
+	r.Run(30 * time.Second)
+	turnedAway := func(file *client.App) (directions int) {
+		app := r.Connect(file, sim.HostConfig{})
+		r.Filter(func(_, to *sim.Host, m wire.Message) bool {
+			if located, is := m.(*wire.Located); is && located.Named > 0 {
+				directions++
+			}
+			return true
+		})
+		answered := 0
+		for i := range 400 { // in two seconds
+			device, _ := app.Device(sim.HostConfig{}).Cold()
+			device.Do(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: fmt.Sprint("k", i)}}}, app.Timeout, func(_ client.Reply, err error) {
+				require.NoError(t, err)
+				answered++
+			})
+			r.Run(5 * time.Millisecond)
+		}
+		r.Run(2 * time.Second)
+		require.Equal(t, 400, answered)
+		return directions
+	}
+	require.Greater(t, turnedAway(r.Genesis.App("few")), 400)
+	require.Less(t, turnedAway(r.Genesis.AppWithEntries("many")), 40)
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/safefile"
@@ -46,6 +47,8 @@ type Admission struct {
 	// Charters and Peers are empty if the card was signed before the ring had a charter.
 	Charters []wire.SignedCharter `json:"charters,omitempty"`
 	Peers    []wire.Hint          `json:"peers,omitempty"`
+	// Entries are for an app of a large ring.
+	Entries courier.Entries `json:"entries,omitempty"`
 }
 
 type started struct {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/peer"
@@ -83,6 +84,7 @@ func AcceptApp(app *client.App, admission *peer.Admission) error {
 		return err
 	}
 	app.Ring, app.Grant.Card, app.Charters, app.Peers = admission.Ring, admission.Card, admission.Charters, admission.Peers
+	app.Entries = admission.Entries
 	return nil
 }
 
@@ -134,6 +136,9 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 	}
 	card.Serial = s.trust.Charter().Serial
 	admission.Card, admission.Charters, admission.Peers = identity.Admit(id, key, card), s.trust.Chain(), s.peersForCard()
+	if card.Role == wire.RoleApp {
+		admission.Entries = s.entries.Draw(card.Key, courier.AppEntries)
+	}
 	if err := s.trust.CheckCard(&admission.Card); err != nil {
 		return nil, fmt.Errorf("the ring would refuse this card: %w", err)
 	}

@@ -24,7 +24,7 @@ func appIDOf(first wire.Key) wire.ID {
 // the other files of the same app do.
 func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error) {
 	app := *old
-	app.Signing, app.Charters, app.Peers, app.Sealing, app.Predecessors = identity.NewSeed(), nil, nil, nil, nil
+	app.Signing, app.Charters, app.Peers, app.Entries, app.Sealing, app.Predecessors = identity.NewSeed(), nil, nil, nil, nil, nil
 	var generation, lostFrom uint8
 	for _, file := range append([]*client.App{old}, others...) {
 		switch {

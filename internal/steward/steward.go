@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -54,6 +55,8 @@ type Steward struct {
 	heardRing bool
 	// drawn are peers from all over the ring, for new cards.
 	drawn []wire.Hint
+	// entries are the same peers, if the ring is large.
+	entries courier.Entries
 	// unseated are the holders that the checkpoint in hand revokes.
 	unseated []wire.Hint
 	// surveyed are some cohorts that this command has proved, and voters is where their voters listen.

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/genesis"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -31,6 +32,8 @@ type App struct {
 	// outlined is what a device's file has in place of a large charter.
 	outlined []wire.SignedCharter
 	outline  func() []wire.SignedCharter
+	// devices counts an app's, and device is a device's place among them, from 1.
+	devices, device int
 }
 
 // NewApp starts a client. Clients with the same name belong to the same app.
@@ -52,7 +55,8 @@ func (r *Ring) Connect(file *client.App, machine sim.HostConfig) *App {
 // Device makes another host for the app, with no Client. The app's own events may call its Cold.
 func (a *App) Device(machine sim.HostConfig) *App {
 	machine.Name, machine.Grant, machine.Beside = a.File.Name, &a.File.Grant, a.Host
-	device := &App{Host: a.ring.World.Add(machine), File: a.File, ring: a.ring, charter: a.charter}
+	a.devices++
+	device := &App{Host: a.ring.World.Add(machine), File: a.File, ring: a.ring, charter: a.charter, device: a.devices}
 	if a.charter.Charter().Rooted {
 		device.outlined = a.outline()
 	}
@@ -62,6 +66,9 @@ func (a *App) Device(machine sim.HostConfig) *App {
 func (a *App) newClient(h host.Host) *client.Client {
 	file := *a.File
 	file.Peers = slices.Concat(a.ring.doors, file.Peers)
+	if a.device > 0 {
+		file.Entries = genesis.DeviceEntries(a.File, a.device)
+	}
 	trust := a.charter.Fork()
 	if a.outlined != nil {
 		trust, _ = identity.NewDeviceTrust(trust.Scheme, a.outlined...) // it was made from a sound one

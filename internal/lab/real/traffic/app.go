@@ -9,6 +9,8 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/genesis"
 	"github.com/lanternfield/ringcohort/internal/lab/load"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
@@ -54,8 +56,8 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 	if config.Position, err = Positions(config.File); err != nil {
 		return nil, nil, err
 	}
-	connect := func(network transport.Network) (*ringcohort.Client, error) {
-		file := *config.File
+	outlined := config.File.Outlined(identity.Ed25519)
+	connect := func(file client.App, network transport.Network) (*ringcohort.Client, error) {
 		file.Peers = slices.Concat(doors(), file.Peers)
 		return ringcohort.Connect(&file, ringcohort.Network(network), ringcohort.Remember(""))
 	}
@@ -66,7 +68,7 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 		return via.Do(ctx, txn)
 	}
 	network := networkOf(config.App)
-	warm, err := connect(network)
+	warm, err := connect(*config.File, network)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,7 +94,11 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 	}
 	config.Device = func(n int) (load.Client, func(), error) {
 		// It starts with its first request. On the loop, it would hold up all the app's other requests.
-		open := sync.OnceValues(func() (*ringcohort.Client, error) { return connect(networkOf(n)) })
+		open := sync.OnceValues(func() (*ringcohort.Client, error) {
+			file := *config.File // but for its key, it is what App.Device makes
+			file.Charters, file.Entries = outlined, genesis.DeviceEntries(config.File, n)
+			return connect(file, networkOf(n))
+		})
 		exit := func() {
 			if device, err := open(); err == nil {
 				device.Close()
@@ -101,7 +107,7 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 		return adapt(open), func() { go exit() }, nil
 	}
 	cold := loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) {
-		fresh, err := connect(network)
+		fresh, err := connect(*config.File, network)
 		if err != nil {
 			return client.Reply{}, err
 		}
