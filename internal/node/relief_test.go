@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // stutter has peers run for only a third of the time, and has the app write meanwhile.
@@ -44,4 +47,49 @@ func TestTheRoleStaysWhenEveryMachineIsBusy(t *testing.T) {
 	term := w.arc("k").Term
 	w.stutter(time.Minute, w.Peers...)
 	require.Equal(t, term, w.arc("k").Term)
+}
+
+func wideArc(t *testing.T, seed uint64) *world {
+	t.Helper()
+	return newWorld(t, simring.Config{World: sim.Config{Seed: seed}, Peers: mixed(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 64}})
+}
+
+// A second of that goes to timing the voters' uplinks, which none has had cause to do before.
+func TestAStarvedCoordinatorIsRelievedWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond} { // too brief for any voter to complain
+		for seed := uint64(1); seed <= 3; seed++ {
+			w := wideArc(t, seed)
+			w.put("k", "v")
+			w.writeEvery(20 * time.Millisecond)
+			w.Run(20 * time.Second)
+			starved := w.coordinator("k")
+			for at := time.Duration(0); at < 3*time.Second; at += stall * 3 / 2 {
+				w.After(at, starved.Freeze)
+				w.After(at+stall, starved.Thaw)
+			}
+			w.Run(3 * time.Second)
+			require.NotEqual(t, starved.ID(), w.coordinator("k").ID(), "seed %d, stalls of %v", seed, stall)
+			require.Zero(t, w.termsIn(10*time.Second), "later terms, on seed %d", seed)
+		}
+	}
+}
+
+func TestAnArcThatIsOutKeepsACoordinatorThatAnswers(t *testing.T) {
+	t.Parallel()
+	w := wideArc(t, 1)
+	w.put("k", "v")
+	w.writeEvery(100 * time.Millisecond)
+	coordinator := w.coordinator("k")
+	gone := slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return p == coordinator })[:8]
+	for _, p := range gone {
+		p.Freeze()
+	}
+	w.Run(10 * time.Second) // until the voters know, they blame the coordinator
+	require.Zero(t, w.termsIn(30*time.Second))
+	for _, p := range gone {
+		p.Thaw()
+	}
+	w.Run(2 * time.Second)
+	w.put("k", "back")
 }

@@ -66,6 +66,8 @@ type Pacemaker struct {
 	// began is when this voter entered the term, progressed when it last saw a new certificate,
 	// and proposed when it last saw a proposal.
 	began, progressed, proposed time.Duration
+	// outAt is when it last found the arc without a super-majority, or 0.
+	outAt time.Duration
 	// distrust is set by a fault of the coordinator's, until a block is certified after all.
 	distrust bool
 	// endOwed is set while the epoch ought to end, which no other block makes up for.
@@ -82,6 +84,7 @@ type Pacemaker struct {
 	grievances []grievance
 
 	loopLag   loopLag
+	pulse     pulse
 	turns     []turn
 	lagging   lagging
 	silence   silence
@@ -102,6 +105,7 @@ func New(config Config) *Pacemaker {
 	p.alarm = host.NewAlarm(p.Host, p.checkCoordinator)
 	p.silence = silence{alarm: host.NewAlarm(p.Host, p.checkSilence), gap: LeastTimeout}
 	p.transfer.alarm = host.NewAlarm(p.Host, p.reviewRole)
+	p.pulse.alarm = host.NewAlarm(p.Host, p.takePulse)
 	return p
 }
 
@@ -116,6 +120,7 @@ func (p *Pacemaker) Close() {
 	p.alarm.Close()
 	p.silence.alarm.Close()
 	p.transfer.alarm.Close()
+	p.pulse.alarm.Close()
 	p.opening = nil
 }
 
@@ -141,7 +146,7 @@ func (p *Pacemaker) Enter(term uint64) {
 	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
 	p.silence.restart(now)
-	p.passedTo = 0
+	p.passedTo, p.pulse.excess = 0, 0
 	p.turns, p.transfer = nil, transfer{alarm: p.transfer.alarm}
 	if p.Coordinator() == p.Self && p.Seat >= 0 && term == p.Voter.Promised() {
 		// An epoch's first term needs no timeouts.

@@ -30,10 +30,11 @@ const (
 	maxRate = 12.5e6
 	// ampleRate is more than any line but fibre has.
 	ampleRate = 5e6
-	// A rate is measured again after rateLife, and then falls to no less than rateKept of itself unless the link's
+	// A rate is measured again after rateLife, which doubles up to maxRateLife while the measures agree. It then falls to no less than rateKept of itself unless the link's
 	// pacer has slowed too: other traffic only ever makes it look slower.
-	rateLife = time.Minute
-	rateKept = 0.75
+	rateLife    = time.Minute
+	maxRateLife = 16 * rateLife
+	rateKept    = 0.75
 
 	// sentShare of the bytes counted really leave, since sizes are overstated.
 	sentShare  = 0.75
@@ -62,9 +63,9 @@ type Uplink struct {
 
 	// rate is in bytes a second, or 0 if it has never been measured.
 	rate float64
-	// nextTrial is when it may be measured again.
-	nextTrial time.Duration
-	trial     *trial
+	// nextTrial is when it may be measured again, and life how long the last measure was given.
+	nextTrial, life time.Duration
+	trial           *trial
 	// nextBurst numbers the bursts, so that an old trial's echoes count for nothing.
 	nextBurst uint32
 }
@@ -254,9 +255,15 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 			if u.Line != nil && !u.Line.LacksUDP() {
 				kept = min(kept, u.Line.Pace())
 			}
-			if u.rate == 0 || rate < betterRatio*u.rate { // or else the link's pacer is still finding out how fast the line is
-				u.nextTrial = u.Elapsed() + rateLife
+			switch {
+			case u.rate > 0 && rate >= betterRatio*u.rate: // the link's pacer is still finding out how fast the line is
+				u.life = 0
+			case rate < kept:
+				u.life = rateLife
+			default:
+				u.life = min(max(2*u.life, rateLife), maxRateLife)
 			}
+			u.nextTrial = max(u.nextTrial, u.Elapsed()+u.life)
 			u.rate = max(rate, kept)
 		}
 	})

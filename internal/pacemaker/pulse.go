@@ -1,0 +1,45 @@
+package pacemaker
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+)
+
+// A coordinator that has work takes its own pulse, and closely once that comes late. It is starved when it has been stalled
+// for well over a quarter of the time, whether its machine has other work or the arc is too much for it. At a half that
+// takes under two seconds to show. One long pause is not enough, since it is over.
+
+const (
+	// busyLateness is the least that counts as a stall.
+	busyLateness = 10 * time.Millisecond
+	// starvedBy is the stalled time beyond one part in bearable that is worth a change of term, which costs about as much.
+	starvedBy = 400 * time.Millisecond
+	bearable  = 4
+)
+
+type pulse struct {
+	alarm *host.Alarm
+	// excess is that time, as of at.
+	excess, at time.Duration
+}
+
+func (s *pulse) starved() bool { return s.excess >= starvedBy }
+
+func (p *Pacemaker) takePulse() {
+	s, now, stall := &p.pulse, p.Host.Elapsed(), p.pulse.alarm.Late()
+	if stall < busyLateness {
+		stall = 0
+	}
+	was, ran := s.starved(), now-s.at-stall
+	s.excess = min(max(s.excess-ran/bearable, 0)+min(stall, starvedBy)*(bearable-1)/bearable, 2*starvedBy)
+	if s.at = now; s.excess > 0 && p.Leads() {
+		s.alarm.Within(busyLateness)
+	}
+	if s.starved() && !was {
+		p.transfer.alarm.Within(0)
+	}
+}
+
+// lateness is what a message has lately waited for this peer, by the slower measure or the quicker.
+func (p *Pacemaker) lateness() time.Duration { return max(p.Machine.Lateness(), p.LoopLag()/lagFactor) }
