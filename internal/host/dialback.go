@@ -10,7 +10,7 @@ type DialBacks interface {
 	// SetPublic says whether others have been told to dial this peer. If not, it keeps its links open for them.
 	SetPublic(public bool)
 	// LimitRelaying makes a metered peer carry only what is to or from its fellows,
-	// and any peer no more of others' copies than a rate, unless that is 0.
+	// and any peer no more of others' copies than a rate, unless that is 0. Fellows also judge reports of its uplink.
 	LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key)
 }
 

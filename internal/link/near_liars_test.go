@@ -33,13 +33,19 @@ func (u nearLiars) Emit(to netip.AddrPort, key wire.Key, p *Packet, bytes int) {
 }
 
 // paceBesideNearPeers is the Mbit/s at which a full line of 30 ends up being paced, with 12 honest peers and 13 others.
-func paceBesideNearPeers(t *testing.T, lie bool) float64 {
+// So many of them, the honest first, share a cohort with it.
+func paceBesideNearPeers(t *testing.T, lie bool, fellows int) float64 {
 	const honest, seconds = 12, 40
 	u := &homeUplink{fed: newFed(t)}
 	u.endpoint = New(nearLiars{u}, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	for i := range 2*honest + 1 {
 		u.join(wire.RolePeer, lie && i >= honest)
 	}
+	var cohort []wire.Key
+	for _, far := range u.far[:fellows] {
+		cohort = append(cohort, far.addr.ID)
+	}
+	u.endpoint.LimitRelaying(false, 0, cohort...)
 	block, answer := &Message{Bytes: make([]byte, 10_000), Class: Normal}, &Message{Bytes: make([]byte, 1000), Class: Urgent}
 	for tick := range seconds * 100 {
 		for i, far := range u.far {
@@ -59,7 +65,13 @@ func paceBesideNearPeers(t *testing.T, lie bool) float64 {
 
 func TestManyBusyPeersLeaveAnUplinkItsPace(t *testing.T) {
 	t.Parallel()
-	require.Greater(t, paceBesideNearPeers(t, false), 25.0)
+	require.Greater(t, paceBesideNearPeers(t, false, 0), 25.0)
+	require.Greater(t, paceBesideNearPeers(t, false, 18), 25.0)
+}
+
+func TestAMajorityOfNearLiarsCannotSlowAVotersUplink(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, paceBesideNearPeers(t, true, 18), 25.0, "six of the liars are in its cohort")
 }
 
 func TestAMajorityOfNearLiarsCannotSlowAnUplink(t *testing.T) {
@@ -67,5 +79,5 @@ func TestAMajorityOfNearLiarsCannotSlowAnUplink(t *testing.T) {
 	if openbug.Fails(t, "N20", "the uplink's pace") {
 		return
 	}
-	require.Greater(t, paceBesideNearPeers(t, true), 25.0, "the uplink's pace")
+	require.Greater(t, paceBesideNearPeers(t, true, 0), 25.0, "the uplink's pace")
 }

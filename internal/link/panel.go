@@ -10,7 +10,7 @@ import (
 const (
 	panelTime = 500 * time.Millisecond
 	doubtTime = 10 * panelTime
-	// leastPanel cards make a majority. If as many are peers, apps have no say.
+	// leastPanel cards make a majority. If as many are of a higher standing, the rest have no say.
 	leastPanel = 3
 )
 
@@ -23,33 +23,53 @@ type testimony struct {
 
 func (t *testimony) queue() time.Duration { return t.queues / time.Duration(t.reports) }
 
+// standing ranks cards by how hard it is for liars to be most of them.
+type standing int
+
+const (
+	fellow standing = iota // a member of a cohort in which this peer votes
+	stranger
+	app
+	standings
+)
+
+func (e *Endpoint) standingOf(s *session) standing {
+	switch {
+	case s.peer.Link != 0:
+		return app
+	case slices.Contains(e.relay.fellows, s.peer.ID):
+		return fellow
+	}
+	return stranger
+}
+
 // panel is the cards that have reported since it last sat.
 type panel struct {
-	peers, apps []*account
-	sitsAt      time.Duration
+	heard  [standings][]*account
+	sitsAt time.Duration
 }
 
 func (a *account) doubted(now time.Duration) bool { return now < a.doubtedUntil }
 
-func (p *panel) hear(s *session, queue, now time.Duration) {
+func (e *Endpoint) testify(s *session, queue, now time.Duration) {
+	p := &e.uplink.panel
 	if now >= p.sitsAt {
 		p.sit(now)
 	}
 	t := &s.account.testimony
-	switch {
-	case t.reports > 0:
-	case s.peer.Link == 0:
-		p.peers = append(p.peers, s.account)
-	default:
-		p.apps = append(p.apps, s.account)
+	if t.reports == 0 {
+		its := e.standingOf(s)
+		p.heard[its] = append(p.heard[its], s.account)
 	}
 	t.reports, t.queues, t.loss = t.reports+1, t.queues+queue, max(t.loss, s.delay.loss)
 }
 
 func (p *panel) sit(now time.Duration) {
-	all, judges := slices.Concat(p.peers, p.apps), p.peers
-	if len(judges) < leastPanel {
-		judges = all
+	var all, judges []*account
+	for _, cards := range p.heard {
+		if all = append(all, cards...); len(judges) < leastPanel {
+			judges = all
+		}
 	}
 	if len(judges) >= leastPanel {
 		queues, losses := make([]time.Duration, len(judges)), make([]float64, len(judges))

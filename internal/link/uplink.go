@@ -101,15 +101,15 @@ func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
 		common = min(queue, other.queue)
 		own = queue - common
 	}
-	if !f.paced {
-		u.panel.hear(s, queue, now)
+	if !f.paced || len(f.pieces) > 0 && f.pieces[0].Class < Bulk && e.standingOf(s) == fellow { // on a full line, all that goes to fellows may be paced
+		e.testify(s, queue, now)
 	}
 	doubted := s.account.doubted(now)
 	// Alone, a peer or client that could lie is believed only about its own path.
 	if !doubted && other != nil || len(e.sessions) == 1 || queue < baseTarget {
 		u.observe(sample{f.uplink, f.sentAt, common})
-		if other != nil && (common > mostTarget || u.loss > lineLoss) && len(u.panel.peers) < mostWitnesses {
-			e.callWitness(now, func(s *session) bool { return s.account.testimony.reports == 0 && now-s.spoke >= panelTime })
+		if other != nil && (common > mostTarget || u.loss > lineLoss) {
+			e.fillPanel(now)
 		}
 	}
 	if f.paced {
@@ -152,6 +152,19 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	shared := other != nil && !s.account.doubted(now) && (!f.paced && s.delay.loss <= other.loss+lineLoss || other.queue > mostTarget)
 	if overtaken && (shared || len(e.sessions) == 1) {
 		e.uplink.count(arrived)
+	}
+}
+
+// fillPanel asks quiet peers of the highest standing that could make a majority.
+func (e *Endpoint) fillPanel(now time.Duration) {
+	wanted := stranger
+	if len(e.relay.fellows) > leastPanel {
+		wanted = fellow
+	}
+	if len(e.uplink.panel.heard[wanted]) < mostWitnesses {
+		e.callWitness(now, func(s *session) bool {
+			return s.account.testimony.reports == 0 && now-s.spoke >= panelTime && e.standingOf(s) <= wanted
+		})
 	}
 }
 

@@ -1,10 +1,10 @@
 # N20: two lying cards held a peer's uplink at 0.5 Mbit/s
 
-**Open.** Lying peers that are most of those that a peer is sending to, and nearer than the rest, can slow its uplink to under half of its speed. Nothing is lost.
+**Open.** Lying peers that are most of those that a peer with no vote is sending to, and nearer than the rest, can slow its uplink to under half of its speed. Nothing is lost.
 
 **Concerns** security.
 
-That is what is left.
+That is what is left. A voter is slowed only if they are also most of its own cohorts.
 
 **Showed.** They reported a queue and loss, and honest voters got 0.1 Mbit/s.
 
@@ -20,7 +20,11 @@ That is what is left.
 (`TestSixteenLyingPeersCannotSlowAnUplinkToTwelve`). From 24 on, blocks got 5.9 Mbit/s, as they do beside 14 honest peers that take as many answers.
 But 13 that are 2 ms away, and hold their acknowledgements for 70 ms, take the pacer to 12.7 Mbit/s. `TestAMajorityOfNearLiarsCannotSlowAnUplink` is marked, and `TestManyBusyPeersLeaveAnUplinkItsPace` is its control.
 
-**Tried, and undone.** Only the members of a peer's own cohorts had a say, with 6 liars among 18.
+**A voter heeds its cohorts.** If three of their members have reported, nobody else sits on the panel, and in trouble only they are pinged. Their paced blocks bear witness too, but no copy does.
+With 13 near liars and 12 honest members, the pacer ends at 29.4 to 30.0 Mbit/s while up to 11 of the liars are members, and at 12.7 when all are (`TestAMajorityOfNearLiarsCannotSlowAVotersUplink`).
+The tests of pacing that use `cohort` also passed with its members named as such. A peer with no vote has no cohort that it tells the link of.
+
+**Tried before that, and undone.** Only the members of a peer's own cohorts had a say, with 6 liars among 18.
 
 | | Result |
 |---|---|
