@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,11 +129,21 @@ func (w *witness) close() error {
 // sweptAfter spares a witness that is in use, whose store may be mounted where this process cannot see it.
 const sweptAfter = 24 * time.Hour
 
-// sweepWitnesses deletes those whose stores are gone.
+// sweptAtOnce keeps a start quick on a machine that has run thousands of stores.
+const sweptAtOnce = 64
+
+// sweepWitnesses deletes some of those whose stores are gone, from a random place in the directory.
 func sweepWitnesses(place string) {
-	paths, _ := filepath.Glob(filepath.Join(place, "*.witness"))
-	for _, path := range paths {
-		if file, err := os.Stat(path); err != nil || time.Since(file.ModTime()) < sweptAfter {
+	dir, err := os.Open(place)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	first := mathrand.IntN(len(names) + 1)
+	for i := range min(len(names), sweptAtOnce) {
+		path := filepath.Join(place, names[(first+i)%len(names)])
+		if file, err := os.Stat(path); err != nil || filepath.Ext(path) != ".witness" || time.Since(file.ModTime()) < sweptAfter {
 			continue
 		}
 		if said, _ := os.ReadFile(path); len(said) > witnessBytes && said[witnessBytes] != 0 {
