@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 
@@ -21,7 +22,7 @@ import (
 // backup, but may be the only one.
 
 // Suspense is the address of the account that takes the difference when such a file is imported. No member has it.
-const Suspense = members.Suspense
+const Suspense = wire.ShortID(math.MaxUint64)
 
 func (r *records) sum(currency string) *big.Int {
 	sum := new(big.Int)

@@ -36,8 +36,6 @@ func Footprint(app *App, key string, contents Result) (group string, bytes int64
 	}
 	if bytes = txn.KeyFootprint(len(key) + seal); contents.Kind == KindValue {
 		bytes += int64(sealed(contents.Value))
-	} else if record.Kind == txn.RecordHistory && len(contents.Items) > 0 {
-		bytes += txn.HistoryTallyBytes
 	}
 	for _, item := range contents.Items {
 		bytes += txn.ItemFootprint(sealed(item.Value))
@@ -56,7 +54,7 @@ func sealedSecretsBytes(group string) int {
 func sealedPaymentBytes(plain []byte) int {
 	var p PaymentRecord
 	_ = json.Unmarshal(plain, &p) // it then cannot be written
-	bytes := len((&txn.Payment{Long: true}).Encode())
+	bytes := len(new(txn.Payment).Encode())
 	switch {
 	case p.Unreadable:
 		bytes++

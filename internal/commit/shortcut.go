@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -93,40 +92,38 @@ func (p Partners) Tell(proposed, inTheWay []wire.Hash) {
 type shortcuts struct {
 	courier  *courier.Courier
 	from     ring.Arc
-	cohorts  []*lineage.Proved
-	messages map[*lineage.Proved]*wire.Shortcut
+	partners []courier.Partner
+	messages map[courier.Partner]*wire.Shortcut
 }
 
 func (s *shortcuts) add(t *wire.Txn, add func(*wire.Shortcut)) {
-	for _, to := range s.otherCohorts(t) {
+	for _, to := range s.partnersIn(t) {
 		if s.messages == nil {
-			s.messages = map[*lineage.Proved]*wire.Shortcut{}
+			s.messages = map[courier.Partner]*wire.Shortcut{}
 		}
 		if s.messages[to] == nil {
-			s.cohorts, s.messages[to] = append(s.cohorts, to), &wire.Shortcut{Position: to.Arc.Start, Cohort: to.ID, From: wire.Arc{Arc: s.from}}
+			s.partners, s.messages[to] = append(s.partners, to), &wire.Shortcut{From: wire.Arc{Arc: s.from}}
 		}
 		add(s.messages[to])
 	}
 }
 
 func (s *shortcuts) send() {
-	for _, to := range s.cohorts {
+	for _, to := range s.partners {
 		s.courier.Tell(to, s.messages[to])
 	}
 }
 
-// otherCohorts leaves out those that are not known yet, and finds them for next time.
-func (s *shortcuts) otherCohorts(t *wire.Txn) (cohorts []*lineage.Proved) {
+// partnersIn leaves out the arcs that are not known yet.
+func (s *shortcuts) partnersIn(t *wire.Txn) (partners []courier.Partner) {
 	others := elsewhere(t, s.from)
 	if len(others) > txn.MaxPartners {
 		return nil
 	}
 	for _, at := range others {
-		if cohort := s.courier.Directory().At(at); cohort == nil {
-			s.courier.Discover(at)
-		} else if !slices.Contains(cohorts, cohort) {
-			cohorts = append(cohorts, cohort)
+		if p, known := s.courier.PartnerAt(at); known && !slices.Contains(partners, p) {
+			partners = append(partners, p)
 		}
 	}
-	return cohorts
+	return partners
 }

@@ -140,7 +140,7 @@ func (t *table) since(mark uint64, most int) *wire.Posts {
 // claim is what one post says of a position.
 type claim struct {
 	row
-	coordinator wire.Hint
+	wire.Lead
 }
 
 // claims has those of the posts nearest a position that name an arc there, the nearest first.
@@ -149,7 +149,7 @@ func (t *table) claims(at ring.Position) (all []claim) {
 	for step := range min(2*searched, len(t.rows)) {
 		r := t.rows[((middle-searched+step)%len(t.rows)+len(t.rows))%len(t.rows)]
 		if i := slices.IndexFunc(r.Post.Leads, func(l wire.Lead) bool { return l.Arc.Contains(at) }); i >= 0 {
-			all = append(all, claim{r, r.Post.Leads[i].Coordinator})
+			all = append(all, claim{r, r.Post.Leads[i]})
 		}
 	}
 	centre := ring.ArcAt(at, max(t.depth, t.trust.AnchorAt(at).Arc.Depth)).Centre()
@@ -157,20 +157,34 @@ func (t *table) claims(at ring.Position) (all []claim) {
 	return all[:min(len(all), perCell)]
 }
 
-// holders has the coordinator that most of the first few of those posts name, and then all their signers.
+// likeliest is what most of the first few claims say. There must be one.
+func likeliest(claims []claim) wire.Lead {
+	votes := map[wire.Hint]int{}
+	for _, c := range claims[:min(len(claims), posters)] {
+		votes[c.Coordinator]++
+	}
+	return slices.MaxFunc(claims, func(a, b claim) int { return votes[a.Coordinator] - votes[b.Coordinator] }).Lead
+}
+
+// holders has the likeliest coordinator, and then the signers of all the claims.
 func (t *table) holders(at ring.Position) (hints []wire.Hint) {
-	claims, votes := t.claims(at), map[wire.Hint]int{}
+	claims := t.claims(at)
 	if claims == nil {
 		return nil
 	}
-	for _, c := range claims[:min(len(claims), posters)] {
-		votes[c.coordinator]++
-	}
-	hints = append(hints, slices.MaxFunc(claims, func(a, b claim) int { return votes[a.coordinator] - votes[b.coordinator] }).coordinator)
+	hints = append(hints, likeliest(claims).Coordinator)
 	for _, c := range claims {
 		if c.signer().ID != hints[0].ID {
 			hints = append(hints, c.signer())
 		}
 	}
 	return hints
+}
+
+// Lead is the table's word on the arc at a position, which nothing proves. It has no address if the table has none.
+func (e *Entry) Lead(at ring.Position) wire.Lead {
+	if claims := e.gossip.table.claims(at); claims != nil {
+		return likeliest(claims)
+	}
+	return wire.Lead{}
 }

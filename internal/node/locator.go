@@ -23,7 +23,6 @@ type locator struct {
 	// waitingBytes is the size of the entries that wait for the lineages of cohorts that they cite.
 	waitingBytes int
 	scout        scout
-	filler       filler
 }
 
 type locatorNeeds struct {
@@ -239,9 +238,6 @@ func (lc *locator) lookUp(p ring.Position) {
 
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
-	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
-		lc.filler.resume()
-	}
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
 	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {
 		lc.lookUp(position)

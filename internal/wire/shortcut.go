@@ -10,7 +10,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 // Shortcut is news of one block's votes, from its coordinator to that of another arc which the same
 // transactions touch. Their clients bring the same news later, so it may be lost.
 type Shortcut struct {
-	// Position lies in the receiver's arc, and Cohort is the one that the sender believes in there.
+	// Position lies in the receiver's arc, and Cohort is the one that the sender believes in there, if any.
 	Position ring.Position
 	Cohort   Hash
 	// From is the sender's arc.

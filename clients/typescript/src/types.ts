@@ -24,12 +24,7 @@ export interface Guard {
   ifVersion?: Serial;
 }
 
-export interface Proof {
-  /** Asks for the write's receipt. */
-  receipt?: boolean;
-}
-
-export interface WriteOptions extends TxnOptions, Guard, Proof {}
+export interface WriteOptions extends TxnOptions, Guard {}
 
 export interface Expiry {
   ttlMs?: number;
@@ -68,7 +63,7 @@ export type Op =
     ));
 
 /** Checks and ops that take effect together or not at all. */
-export interface Txn extends Proof {
+export interface Txn {
   checks?: Check[];
   ops?: Op[];
 }
@@ -116,14 +111,11 @@ export interface State extends Result, Name {
 
 export interface Written extends Result {
   requestId: string;
-  /** The text of a file for `ringcohort verify`, if it was asked for. */
-  receipt?: string;
 }
 
 export interface Reply {
   results: Result[];
   requestId?: string;
-  receipt?: string;
 }
 
 /** A stored key that the device's file cannot unseal. */
@@ -199,7 +191,7 @@ export interface LocalPage extends Aged, Pick<Page, "next" | "nextBase64"> {
 export interface Clash {
   id: number;
   /** To insist, queue its `ops` again. */
-  txn: Required<Pick<Txn, "checks" | "ops">>;
+  txn: Required<Txn>;
   queuedAt: Date;
   problem: Problem;
 }
@@ -249,8 +241,6 @@ export interface Balance {
 /** Voters vouch for all but the note. */
 export interface Payment {
   id: Serial;
-  /** Begins its receipt's. This and the time are the same in both histories. */
-  transaction?: string;
   from: string;
   to: string;
   amount: bigint;
@@ -266,29 +256,6 @@ export interface History {
   entries: Payment[];
   /** Whether there are older ones. */
   more?: boolean;
-}
-
-export interface Statement {
-  address: string;
-  opening: bigint;
-  closing: bigint;
-  /** By date. */
-  entries: Payment[];
-  /** Some payments may be missing, and count in `opening` instead. */
-  trimmed?: boolean;
-}
-
-export interface AccountNews extends Balance {
-  entries: Payment[];
-  /** The balance counts payments that are yet to be given. */
-  more?: boolean;
-  cursor: Serial;
-}
-
-export interface Report {
-  accounts: { name: string; address: string; balance: bigint; trimmed?: boolean }[];
-  /** 0, unless payments since then have been trimmed, or deleted with a closed account. */
-  sum: bigint;
 }
 
 export interface Location {
