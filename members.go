@@ -3,10 +3,12 @@ package ringcohort
 import (
 	"context"
 	"crypto/rand"
+	"iter"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/members"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
@@ -42,14 +44,27 @@ type (
 	History = members.History
 	// Payment is an entry of a history. Voters vouch for all but its note.
 	//
-	//	ID         uint64
-	//	From, To   string  addresses
-	//	Amount     int64
-	//	Time       time.Time
-	//	Pass       string  begins the key that signed it, or is empty if the owner did
-	//	Note       string
-	//	Unreadable bool    it had a note that cannot be unsealed
+	//	ID          uint64     its place in this history
+	//	Transaction string     begins its receipt's, and is the same in both histories
+	//	From, To    string     addresses
+	//	Amount      int64
+	//	Time        time.Time  the same in both histories
+	//	Pass        string     begins the key that signed it, or is empty if the owner did
+	//	Note        string
+	//	Unreadable  bool       it had a note that cannot be unsealed
 	Payment = members.Payment
+	// Statement is an account's payments in a period.
+	//
+	//	Address          string
+	//	Opening, Closing int64      the balances at its ends
+	//	Entries          []Payment  by date
+	//	Trimmed          bool       some payments may be missing, and count in Opening instead
+	Statement = members.Statement
+	// AccountNews is an account's Balance, the Entries that have arrived since a cursor, whether there are More, and the next Cursor.
+	AccountNews = members.AccountNews
+	// Report has a currency's Accounts, each with a Name, an Address, a Balance and Trimmed as in a Statement, and their Sum.
+	// That is 0, unless payments since that time have been trimmed, or deleted with a closed account.
+	Report = members.Report
 )
 
 // The rights.
@@ -71,7 +86,10 @@ func (c *Client) membersOf(file *App) *members.App {
 			return c.core.Records(group, kind, cursor, timeout, done)
 		})
 	}
-	return &members.App{File: file, Do: c.Do, Records: records, Now: time.Now, Random: rand.Reader}
+	view := func(ctx context.Context, read func(members.Gets) error) error {
+		return snapshot.ViewByGets(ctx, c, read)
+	}
+	return &members.App{File: file, Do: c.Do, Records: records, View: view, Now: time.Now, Random: rand.Reader}
 }
 
 // Address is the member's whose file this is, or empty. Others pay to it, and see it as an Author.
@@ -157,6 +175,26 @@ func (c *Client) Balance(ctx context.Context, member, currency string) (Balance,
 // History reads an account's newest 1 to 1,000 payments, or 100 if last is 0. Unless before is 0, they precede that id.
 func (c *Client) History(ctx context.Context, member, currency string, last int, before uint64) (History, error) {
 	return c.members.History(ctx, member, currency, last, before)
+}
+
+// Statement reads an account's payments that are dated from one time until before another. A zero time leaves that end open.
+func (c *Client) Statement(ctx context.Context, member, currency string, from, to time.Time) (Statement, error) {
+	return c.members.Statement(ctx, member, currency, from, to)
+}
+
+// Report reads what all of a currency's accounts held at a time, or if that is zero, now. It holds the app's writes
+// back for a moment, as an export does, and so needs the app's file or a device that may export.
+func (c *Client) Report(ctx context.Context, currency string, at time.Time) (Report, error) {
+	return c.members.Report(ctx, currency, at)
+}
+
+// WatchAccount yields an account at once, and again after it changes. It misses no payment after a cursor, which is
+// an entry's ID or an earlier Cursor. With 0 it begins from now. In all else it is like Watch.
+func (c *Client) WatchAccount(ctx context.Context, member, currency string, cursor uint64) iter.Seq2[AccountNews, error] {
+	watch := func(key string) iter.Seq2[Result, error] {
+		return follow(ctx, c, unshared, func(tell func(Result, error)) *client.Watcher { return c.core.WatchRecord(key, c.timeout, tell) })
+	}
+	return c.members.WatchAccount(ctx, member, currency, cursor, watch)
 }
 
 // TrimHistory has the owner drop an account's payments up to and including an id, which frees its budget.

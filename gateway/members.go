@@ -2,9 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
@@ -28,6 +33,9 @@ func (g *gateway) memberRoutes() map[string]map[string]endpoint {
 		"/v1/accounts/trim":  post("trim_history"),
 		"/v1/balance":        get("balance", "currency", "member"),
 		"/v1/history":        get("history", "currency", "member", "last", "before"),
+		"/v1/accounts/watch": {"GET": {serve: g.watchAccount, parameters: []string{"currency", "member", "cursor"}}},
+		"/v1/statement":      get("statement", "currency", "member", "from", "to"),
+		"/v1/report":         get("report", "currency", "at"),
 	}
 }
 
@@ -85,4 +93,19 @@ func (g *gateway) join(w http.ResponseWriter, r request) error {
 		answer(w, file)
 	}
 	return err
+}
+
+func (g *gateway) watchAccount(w http.ResponseWriter, r request) error {
+	member, currency := r.query.Get("member"), r.query.Get("currency")
+	cursor, err := strconv.ParseUint(cmp.Or(r.Header.Get("Last-Event-ID"), r.query.Get("cursor"), "0"), 10, 64)
+	if err != nil {
+		return txnjson.Invalid("the cursor must be a payment's id, or one that a watch gave")
+	}
+	db, _ := g.client.(*ringcohort.Client)
+	_, err = db.Balance(r.Context(), member, currency)
+	return stream(w, r, err, func(ctx context.Context, send func(event, error)) {
+		for news, err := range db.WatchAccount(ctx, member, currency, cursor) {
+			send(event{fmt.Sprintf("event: change\nid: %d\n", news.Cursor), news, callers.SizeOf(news)}, err)
+		}
+	})
 }

@@ -73,6 +73,21 @@ func TestMembersAndAccounts(t *testing.T) {
 	body, _ = owner.expect(200, "GET", "/v1/history?currency=hours&member=bo&last=1", "")
 	require.NoError(t, json.Unmarshal([]byte(body), &history))
 	require.Equal(t, "lawn", history.Entries[0].Note)
+	body, _ = ada.expect(200, "GET", "/v1/statement?currency=hours&from=2020-01-01", "")
+	require.Contains(t, body, `"opening":0,"closing":-3`)
+	require.Contains(t, body, history.Entries[0].Transaction)
+	body, _ = owner.expect(200, "GET", "/v1/report?currency=hours&at=2020-01-01T00:00:00Z&timeout=1m", "")
+	require.Contains(t, body, `"name":"bo","address":"`+invited["bo"].Address+`","balance":0}],"sum":0`)
+	for _, path := range []string{"statement?currency=hours&to=soon", "statement?currency=hours&from=", "accounts/watch?currency=hours&cursor=x"} {
+		ada.expect(400, "GET", "/v1/"+path, "")
+	}
+	owner.expect(404, "GET", "/v1/accounts/watch?currency=eggs&member=ada", "")
+	body, _ = ada.expect(200, "POST", "/v1/txn", `{"ops": [{"op": "put", "key": "{board}k", "value": "w"}], "receipt": true}`)
+	var reply struct{ Receipt string }
+	require.NoError(t, json.Unmarshal([]byte(body), &reply))
+	_, err = ringcohort.VerifyReceipt(guest, []byte(reply.Receipt))
+	require.NoError(t, err)
+	ada.expect(400, "POST", "/v1/txn", `{"ops": [{"op": "get", "key": "{board}k"}], "receipt": true}`)
 	owner.expect(200, "POST", "/v1/accounts/trim", fmt.Sprintf(`{"name": "bo", "currency": "hours", "item": "%d"}`, history.Entries[0].ID))
 	body, _ = owner.expect(200, "GET", "/v1/history?currency=hours&member=bo", "")
 	require.JSONEq(t, `{"entries": []}`, body)

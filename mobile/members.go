@@ -1,7 +1,9 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
+	"strconv"
 	"strings"
 
 	"github.com/lanternfield/ringcohort"
@@ -36,8 +38,8 @@ func (c *Client) Balance(currency string) (int64, error) {
 	return account.Balance, coded(err)
 }
 
-// CallMembers makes one of these calls, with arguments and an answer in the HTTP API's JSON: history, balance, invite, grant,
-// remove_member, reset_member, members, open_account, close_account and trim_history.
+// CallMembers makes one of these calls, with arguments and an answer in the HTTP API's JSON: history, statement, balance, report, invite,
+// grant, remove_member, reset_member, members, open_account, close_account and trim_history.
 func (c *Client) CallMembers(call, arguments string) (string, error) {
 	result, err := txnjson.CallMembers(context.Background(), c.db, call, []byte(arguments))
 	if err != nil {
@@ -46,4 +48,18 @@ func (c *Client) CallMembers(call, arguments string) (string, error) {
 	var answer strings.Builder
 	err = txnjson.Write(&answer, result)
 	return answer.String(), err
+}
+
+// WatchAccount follows the member's own account until Stop. Its watcher gets the balance, the payments since a cursor and the
+// next cursor, in the HTTP API's JSON. With an empty cursor it begins from now.
+func (c *Client) WatchAccount(currency, cursor string, watcher Watcher) (*Watch, error) {
+	after, err := strconv.ParseUint(cmp.Or(cursor, "0"), 10, 64)
+	if err != nil {
+		return nil, coded(txnjson.Invalid("the cursor must be a payment's id, or one that a watch gave"))
+	}
+	return follow(watcher, func(ctx context.Context, tell func(string, error)) {
+		for news, err := range c.db.WatchAccount(ctx, "", currency, after) {
+			tell(asJSON(news, err))
+		}
+	})
 }

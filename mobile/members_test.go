@@ -44,4 +44,17 @@ func TestPhonesJoinAndPayEachOther(t *testing.T) {
 	history, err := bo.CallMembers("history", `{"currency": "hours"}`)
 	require.NoError(t, err)
 	require.Contains(t, history, "lawn")
+
+	heard := make(calls, 8)
+	watch, err := bo.WatchAccount("hours", "", heard)
+	require.NoError(t, err)
+	defer watch.Stop()
+	require.Contains(t, <-heard, `"balance":3,"credit_limit":5,"entries":[]`)
+	reply, err := ada.Transact(fmt.Sprintf(`{"ops": [{"op": "pay", "currency": "hours", "to": %q, "amount": 1}], "receipt": true}`, bo.Address()), "")
+	require.NoError(t, err)
+	require.Contains(t, reply, "receipt_format")
+	require.Regexp(t, `"balance":4,.*"amount":1,`, <-heard)
+	statement, err := bo.CallMembers("statement", `{"currency": "hours", "from": "2020-01-01"}`)
+	require.NoError(t, err)
+	require.Contains(t, statement, `"opening":0,"closing":4`)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,9 +32,11 @@ type memberCommands struct {
 		Close accountCloseCommand `cmd:"" help:"Delete an account that is at 0, and its history."`
 		Trim  accountTrimCommand  `cmd:"" help:"Drop an account's oldest payments, which frees its budget."`
 	} `cmd:"" group:"Members" help:"Manage members' accounts, with the app's own file."`
-	Pay     payCommand     `cmd:"" group:"Members" help:"Pay another member."`
-	Balance balanceCommand `cmd:"" group:"Members" help:"Print an account's balance."`
-	History historyCommand `cmd:"" group:"Members" help:"Print an account's newest payments."`
+	Pay       payCommand       `cmd:"" group:"Members" help:"Pay another member."`
+	Balance   balanceCommand   `cmd:"" group:"Members" help:"Print an account's balance."`
+	History   historyCommand   `cmd:"" group:"Members" help:"Print an account's newest payments."`
+	Statement statementCommand `cmd:"" group:"Members" help:"Print an account's payments in a period, and its balances at both ends."`
+	Report    reportCommand    `cmd:"" group:"Members" help:"Print all of a currency's balances at one time."`
 }
 
 type membersFlag struct {
@@ -303,19 +306,71 @@ func (c *historyCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var text strings.Builder
-		for _, p := range history.Entries {
-			fmt.Fprintf(&text, "%d  %s  %s paid %s %d", p.ID, p.Time.Format(time.RFC3339), p.From, p.To, p.Amount)
-			if p.Unreadable {
-				text.WriteString("  (its note cannot be read)")
-			} else if p.Note != "" {
-				fmt.Fprintf(&text, "  %q", p.Note)
-			}
-			text.WriteByte('\n')
-		}
 		if history.More && len(history.Entries) > 0 && !c.JSON {
 			defer fmt.Fprintf(os.Stderr, "for older payments, add --before=%d\n", history.Entries[0].ID)
 		}
-		return c.show(history, "%s", &text)
+		return c.show(history, "%s", linesOf(history.Entries))
+	})
+}
+
+func linesOf(payments []ringcohort.Payment) string {
+	var text strings.Builder
+	for _, p := range payments {
+		fmt.Fprintf(&text, "%d  %s  %s paid %s %d", p.ID, p.Time.Format(time.RFC3339), p.From, p.To, p.Amount)
+		if p.Unreadable {
+			text.WriteString("  (its note cannot be read)")
+		} else if p.Note != "" {
+			fmt.Fprintf(&text, "  %q", p.Note)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}
+
+var trimmedRemark = map[bool]string{true: "  (counts later payments too, which have been trimmed)"}
+
+type statementCommand struct {
+	accountFlags
+	From *string `placeholder:"DATE" help:"When the period begins: a day in UTC, such as 2027-01-01, or a time in RFC 3339."`
+	To   *string `placeholder:"DATE" help:"When the next one begins."`
+	appFlags
+}
+
+func (c *statementCommand) Run(ctx context.Context) error {
+	from, early := txnjson.ParseDate(c.From)
+	to, late := txnjson.ParseDate(c.To)
+	if err := cmp.Or(early, late); err != nil {
+		return err
+	}
+	return c.withClient(func(db *ringcohort.Client) error {
+		s, err := db.Statement(ctx, string(c.Member), string(c.Currency), from, to)
+		if err != nil {
+			return err
+		}
+		return c.show(s, "opening balance %d%s\n%sclosing balance %d\n", s.Opening, trimmedRemark[s.Trimmed], linesOf(s.Entries), s.Closing)
+	})
+}
+
+type reportCommand struct {
+	currencyFlag
+	At *string `placeholder:"DATE" help:"Count only the payments before this day in UTC, or time in RFC 3339."`
+	appFlags
+}
+
+func (c *reportCommand) Run(ctx context.Context) error {
+	at, err := txnjson.ParseDate(c.At)
+	if err != nil {
+		return err
+	}
+	return c.withClient(func(db *ringcohort.Client) error {
+		report, err := db.Report(ctx, string(c.Currency), at)
+		if err != nil {
+			return err
+		}
+		var text strings.Builder
+		for _, account := range report.Accounts {
+			fmt.Fprintf(&text, "%s  %12d  %s%s\n", account.Address, account.Balance, account.Name, trimmedRemark[account.Trimmed])
+		}
+		return c.show(report, "%s%-16s  %12d\n", &text, "sum", report.Sum)
 	})
 }

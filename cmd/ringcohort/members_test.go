@@ -72,8 +72,15 @@ func TestMembersFromTheCommandLineSurviveExportAndImport(t *testing.T) {
 	refused("reserved", "owner", "expire .ringcohort/funds/.ringcohort/account/%s/hours 1s", bo)
 	require.Contains(t, run("owner", "delete --group .ringcohort/account/%s/hours", bo), "deleted 0 keys")
 
+	statement := regexp.MustCompile(`"transaction":"\w+"|"time":"[^"]+"|"closing":\d+`)
+	dated := statement.FindAllString(run("bo", "statement --currency hours --json"), -1)
+	require.Len(t, dated, 5)
+	require.Equal(t, "opening balance 0\nclosing balance 0\n", run("bo", "statement --currency hours --to 2020-01-01"))
+	require.Regexp(t, `^\w+ +-3  ada\n\w+ +3  bo\nsum +0\n$`, run("owner", "report --currency hours"))
+	refused("not a date", "owner", "report --currency hours --at June")
 	intact := func(ada, bo string) {
 		t.Helper()
+		require.Equal(t, dated, statement.FindAllString(run(bo, "statement --currency hours --from 2020-01-01 --json"), -1))
 		require.Equal(t, "3\n", run(bo, "balance --currency hours"))
 		require.Regexp(t, ` 4  "lawn"\n.* 1\n$`, run(bo, "history --currency hours"))
 		refused("denied", bo, "put {board}ada his")

@@ -14,24 +14,36 @@ export function showAccount(db, self, purse, directory) {
     return row(title, [time.toLocaleDateString([], { dateStyle: "medium" }), note].filter(Boolean).join(" · "), tag("strong", {}, `${from === self ? "−" : "+"}${amount}`));
   }
 
-  let latest = 0;
-  async function fetchAccount() {
-    const mine = ++latest;
-    const got = await Promise.all([db.balance(currency), db.history(currency, { last: 50 })]).catch(() => undefined);
-    const rows = await Promise.all(got?.[1].entries.reverse().map(paymentRow) ?? []);
+  let [monthsBack, latest] = [0, 0];
+  async function showStatement() {
+    const [mine, now] = [++latest, new Date()];
+    const [from, to] = [0, 1].map((next) => new Date(now.getFullYear(), now.getMonth() - monthsBack + next));
+    const statement = await db.statement(currency, { from, to }).catch(() => undefined);
+    const rows = await Promise.all(statement?.entries.reverse().map(paymentRow) ?? []);
     if (mine !== latest) return;
-    $("balance").textContent = got ? hours(got[0].balance) : "Unknown";
-    $("credit").textContent = got ? `You may owe up to ${got[0].creditLimit}.` : "The balance needs a signal, and a pass.";
-    $("payments").hidden = !got;
+    $("month").textContent = from.toLocaleDateString([], { month: "long", year: "numeric" });
+    $("later").disabled = monthsBack === 0;
+    $("ends").textContent = statement ? `From ${statement.opening} to ${hours(statement.closing)}${statement.trimmed ? ". Some payments are no longer kept" : ""}` : "A statement needs a signal.";
+    [$("statement").hidden, $("payments").hidden] = [false, !statement];
     $("payments").replaceChildren(...rows);
   }
+  $("earlier").onclick = () => (monthsBack++, showStatement());
+  $("later").onclick = () => (monthsBack--, showStatement());
+
+  // The watch waits out a lack of signal, and ends only with the pass or the account.
+  async function followAccount() {
+    for await (const { balance, creditLimit } of db.watchAccount(currency)) {
+      $("balance").textContent = hours(balance);
+      $("credit").textContent = `You may owe up to ${creditLimit}.`;
+      await showStatement();
+    }
+  }
+  followAccount().catch(() => ([$("balance").textContent, $("credit").textContent] = ["Unknown", "The balance needs a pass, and an account."]));
 
   async function update() {
     const unsent = (await everyKey(purse)).filter((entry) => entry.pending).map(parsed);
     $("unsent").replaceChildren(...unsent.map(({ name, amount }) => row(`To ${name}`, "not sent yet", tag("strong", {}, `−${amount}`))));
-    if (location.hash === "#account") void fetchAccount();
   }
-  addEventListener("hashchange", telling(update));
 
   function offerToPay({ name, address }) {
     const form = $("paying").querySelector("form");

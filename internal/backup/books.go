@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"math/big"
 	"slices"
 
@@ -22,7 +21,7 @@ import (
 // backup, but may be the only one.
 
 // Suspense is the address of the account that takes the difference when such a file is imported. No member has it.
-const Suspense = wire.ShortID(math.MaxUint64)
+const Suspense = members.Suspense
 
 func (r *records) sum(currency string) *big.Int {
 	sum := new(big.Int)

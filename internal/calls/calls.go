@@ -32,6 +32,9 @@ type arguments struct {
 	Txn         jsontext.Value `json:"txn"`
 	RequestID   *string        `json:"request_id"`
 	Invitation  string         `json:"invitation"`
+	Member      string         `json:"member"`
+	Currency    string         `json:"currency"`
+	Cursor      txnjson.Serial `json:"cursor"`
 	Dir         string         `json:"dir"`
 	Copy        int            `json:"copy"`
 	ID          uint64         `json:"id"`
@@ -45,7 +48,8 @@ var taken = map[string]string{
 	"transact": "txn request_id", "get": "key", "watch": "key", "locate": "key", "arc": "position",
 	"list": "group after limit", "sorted": "group prefix after after_base64 reverse limit", "changes": "group since limit",
 	"watchGroup": "group since", "deleteGroup": "group prefix", "groupUsage": "group", "join": "invitation", "members": "call with",
-	"local": "group dir", "eraseLocal": "group dir", "local.get": "copy key", "local.find": "copy with", "local.queue": "copy txn",
+	"watchAccount": "member currency cursor",
+	"local":        "group dir", "eraseLocal": "group dir", "local.get": "copy key", "local.find": "copy with", "local.queue": "copy txn",
 	"local.status": "copy", "local.watch": "copy", "local.dismiss": "copy id", "local.sync": "copy", "local.close": "copy",
 }
 
@@ -124,6 +128,8 @@ func (c *Client) Call(ctx context.Context, name string, given []byte) iter.Seq2[
 		return one(c.db.Address(), nil)
 	case "members":
 		return one(txnjson.CallMembers(ctx, c.db, a.Call, a.With))
+	case "watchAccount":
+		return each(func(news ringcohort.AccountNews) any { return news }, c.db.WatchAccount(ctx, a.Member, a.Currency, uint64(a.Cursor)))
 	case "locate":
 		return one(c.db.Locate(ctx, a.Key))
 	case "arc":

@@ -75,6 +75,9 @@ func (e *Error) Retryable() bool {
 	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && e.Reason == "" && !errors.Is(e.Cause, ErrIDExpired) && !errors.Is(e.Cause, ErrCardEnded)
 }
 
+// ErrClosed, as an Error's Cause, means that the client has been closed.
+var ErrClosed = errors.New("the client is closed")
+
 // Errorf makes an Error.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}

@@ -36,6 +36,8 @@ func Footprint(app *App, key string, contents Result) (group string, bytes int64
 	}
 	if bytes = txn.KeyFootprint(len(key) + seal); contents.Kind == KindValue {
 		bytes += int64(sealed(contents.Value))
+	} else if record.Kind == txn.RecordHistory && len(contents.Items) > 0 {
+		bytes += txn.HistoryTallyBytes
 	}
 	for _, item := range contents.Items {
 		bytes += txn.ItemFootprint(sealed(item.Value))
@@ -54,7 +56,7 @@ func sealedSecretsBytes(group string) int {
 func sealedPaymentBytes(plain []byte) int {
 	var p PaymentRecord
 	_ = json.Unmarshal(plain, &p) // it then cannot be written
-	bytes := len(new(txn.Payment).Encode())
+	bytes := len((&txn.Payment{Long: true}).Encode())
 	switch {
 	case p.Unreadable:
 		bytes++

@@ -139,6 +139,11 @@ func WrittenBy(author string, op Op) Op {
 	return op
 }
 
+// GetPeriod reads a page of a history's entries that may be dated from one time until before another. The result's Value is a txn.HistoryTally.
+func GetPeriod(history string, from, to wire.Time, after uint64) Op {
+	return Op{Kind: OpGet, Key: history, Min: new(int64(from)), Max: new(int64(to)), Item: after, period: true}
+}
+
 // Records reads a page of a group's records, from those of one kind on.
 func (c *Client) Records(group string, kind txn.RecordKind, after string, timeout time.Duration, done func(Page, error)) (cancel func()) {
 	from, err := parseCursor(after)
@@ -200,7 +205,9 @@ type PaymentRecord struct {
 	Amount int64        `json:"amount"`
 	Pass   wire.ShortID `json:"pass,omitzero"`
 	Time   wire.Time    `json:"time_ms,omitzero"`
-	Note   []byte       `json:"note_base64,omitempty"`
+	// Transaction is zero in a payment of version 0.5 or earlier.
+	Transaction wire.ID `json:"transaction,omitzero"`
+	Note        []byte  `json:"note_base64,omitempty"`
 	// Unreadable is set if the payer sent junk for a note.
 	Unreadable bool `json:"unreadable,omitzero"`
 }
@@ -304,7 +311,7 @@ func (k *keyring) sealPayment(random *rand.Rand, group wire.ID, value []byte) (e
 	if err := json.Unmarshal(value, &p); err != nil {
 		return nil, err
 	}
-	stored := txn.Payment{Byline: txn.Byline{Author: p.From}, To: p.To, Amount: p.Amount, Pass: p.Pass, Time: p.Time}
+	stored := txn.Payment{Byline: txn.Byline{Author: p.From}, To: p.To, Amount: p.Amount, Pass: p.Pass, Time: p.Time, Transaction: p.Transaction, Long: p.Time != 0}
 	g, noted := k.keysOf(group), len(p.Note) > 0 || p.Unreadable
 	if noted || g.right == txn.RightAccount { // a payment that was denied must not apply under a later grant
 		stored.Generation = g.present
@@ -323,7 +330,7 @@ func (k *keyring) sealPayment(random *rand.Rand, group wire.ID, value []byte) (e
 
 // openPayment gives the entry even with an error, which is that the file lacks the secret of its note. A payer's junk is no error.
 func (k *keyring) openPayment(group wire.ID, stored txn.Payment) (entry []byte, err error) {
-	p := PaymentRecord{From: stored.Author, To: stored.To, Amount: stored.Amount, Pass: stored.Pass, Time: stored.Time}
+	p := PaymentRecord{From: stored.Author, To: stored.To, Amount: stored.Amount, Pass: stored.Pass, Time: stored.Time, Transaction: stored.Transaction}
 	opened := len(stored.Note) == 0
 	if !opened && stored.Generation != 0 {
 		var public, private []byte

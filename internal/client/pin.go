@@ -104,24 +104,37 @@ func (c *Client) movePin(pin Pin, op wire.Op, timeout time.Duration, done func(P
 
 // GetPinned reads a key as some pins keep it, or the page of its list that follows an item.
 func (c *Client) GetPinned(pins Pins, key string, after uint64, timeout time.Duration, done func(Result, error)) (cancel func()) {
-	op := wire.Op{Kind: wire.OpGet, Name: c.keys.name(key), Item: after, Limit: txn.MaxPage}
-	if err := cmp.Or(checkKey(key), c.permit(key, op.Name.Group, false)); err != nil {
-		return later(c, done, err)
+	return c.ReadPinned(pins, []Op{{Kind: OpGet, Key: key, Item: after, Limit: txn.MaxPage}}, timeout, func(results []Result, err error) {
+		done(append(results, Result{})[0], err)
+	})
+}
+
+// ReadPinned runs some gets of one group on the state that some pins keep.
+func (c *Client) ReadPinned(pins Pins, gets []Op, timeout time.Duration, done func([]Result, error)) (cancel func()) {
+	r := &request{client: c}
+	for i := range gets {
+		r.ops = append(r.ops, c.sealOp(&gets[i]))
+		if err := cmp.Or(checkKey(gets[i].Key), c.permit(gets[i].Key, r.ops[i].Name.Group, false)); err != nil {
+			return later(c, done, err)
+		}
 	}
-	at := op.Name.Position(c.keys.app)
-	op.Label = pins.label(at)
+	at := r.ops[0].Name.Position(c.keys.app)
+	r.ops[0].Label = pins.label(at)
 	return within(c, timeout,
 		func(answered func(courier.Delivery)) *courier.Errand {
-			return c.courier.Read(at, wire.Query{App: c.keys.app, Ops: []wire.Op{op}}, answered)
+			return c.courier.Read(at, wire.Query{App: c.keys.app, Ops: r.ops}, answered)
 		},
-		func(d courier.Delivery) (Result, error) {
-			if pinLost(&op, d) {
-				return Result{}, errPinLost(d.Cohort.Arc.Arc)
+		func(d courier.Delivery) (results []Result, _ error) {
+			if len(d.Answer.Ops) != len(r.ops) {
+				return nil, errPinLost(d.Cohort.Arc.Arc)
 			}
-			result, err := (&request{client: c, ops: []wire.Op{op}}).open(0, &d.Answer.Ops[0])
-			if err != nil {
-				return Result{}, err
+			for i := range r.ops {
+				result, err := r.open(i, &d.Answer.Ops[i])
+				if err != nil {
+					return nil, err
+				}
+				results = append(results, result)
 			}
-			return result, nil
+			return results, nil
 		}, done)
 }

@@ -210,7 +210,9 @@ func (k *keyring) result(name wire.Name, found *wire.OpResult) (r Result, err er
 	if !r.Found {
 		r.Item, r.Mark = 0, found.Item
 	}
-	if len(found.Value) > 0 {
+	if len(found.Value) == txn.HistoryTallyBytes && r.Kind.HasItems() { // a period's tally, which is the voters' own
+		r.Value = found.Value
+	} else if len(found.Value) > 0 {
 		if r.Value, err = k.openAt(useValue, name, found.Value); err != nil {
 			return Result{}, err
 		}

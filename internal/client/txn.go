@@ -92,8 +92,8 @@ type Op struct {
 	// author is set by WrittenBy, and paying marks the ops that a pay comes to.
 	author string
 	paying bool
-	// emptyIsAbsent is set by EmptyIsAbsent.
-	emptyIsAbsent bool
+	// emptyIsAbsent is set by EmptyIsAbsent, and period by GetPeriod.
+	emptyIsAbsent, period bool
 }
 
 // EmptyIsAbsent has an append or an expire leave no expiry on a list that it finds empty.

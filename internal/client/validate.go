@@ -134,7 +134,7 @@ func (op *Op) validate() *Error {
 	case problem != "":
 	case len(op.Value) > 0 && !op.hasValue():
 		problem = "takes no value"
-	case op.Kind != OpAdd && (op.Amount != 0 || op.Min != nil || op.Max != nil):
+	case op.Kind != OpAdd && (op.Amount != 0 || (op.Min != nil || op.Max != nil) && !op.period):
 		problem = "takes no amount, min or max"
 	case op.Min != nil && op.Max != nil && *op.Min > *op.Max:
 		problem = "has a min above its max"

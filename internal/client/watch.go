@@ -31,6 +31,8 @@ const (
 type keyWatch struct {
 	client *Client
 	key    string
+	// records is whether that may be a record.
+	records bool
 	// id is its name among the client's watches. A member learns the one on the ring with its grant.
 	id, name wire.Name
 	timeout  time.Duration
@@ -83,6 +85,13 @@ func VersionOf(key string) Txn { return Txn{Ops: []Op{{Kind: OpGet, Key: key}}, 
 // unavailable, and any other error is its last call. Watchers share the results, and must not change them.
 func (c *Client) Watch(key string, timeout time.Duration, tell func(Result, error)) *Watcher {
 	return c.watch(key, c.keys.watchName(key), timeout, tell)
+}
+
+// WatchRecord is Watch, for a record.
+func (c *Client) WatchRecord(key string, timeout time.Duration, tell func(Result, error)) *Watcher {
+	one := c.watch(key, c.keys.name(key), timeout, tell)
+	one.of.records = true
+	return one
 }
 
 func (c *Client) watch(key string, name wire.Name, timeout time.Duration, tell func(Result, error)) *Watcher {
@@ -206,6 +215,7 @@ func (w *keyWatch) readTimeout() time.Duration { return w.timeout << w.failures 
 
 func (w *keyWatch) ask(get Txn, then func(Result)) {
 	asked := w.client.host.Elapsed()
+	get.records = w.records
 	w.stopRead = w.client.Do(get, w.readTimeout(), func(reply Reply, err error) {
 		w.pages.fit(w.client.host.Elapsed()-asked, w.timeout, err == nil && reply.Results[0].More && len(reply.Results[0].Items) > 0)
 		if w.stopRead = nil; err != nil {

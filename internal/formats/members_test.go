@@ -3,6 +3,7 @@ package formats
 import (
 	"crypto/rand"
 	"path/filepath"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +49,11 @@ func (w *world) checkMembers() {
 	account, err := w.connect(ownerFile).Balance(ctx, "ada", "hours")
 	require.NoError(t, err)
 	require.Equal(t, ringcohort.Balance{Address: ada.Address(), Balance: -3, CreditLimit: 5}, account)
+	for to, closing := range map[time.Time]int64{history.Entries[0].Time: 0, {}: 3} {
+		statement, err := bo.Statement(ctx, "", "hours", time.Time{}, to)
+		require.NoError(t, err)
+		require.Equal(t, []any{int64(0), closing, false}, []any{statement.Opening, statement.Closing, statement.Trimmed})
+	}
 	_, err = ada.Put(ctx, "{board}more", got.Value)
 	require.ErrorIs(t, err, ringcohort.ErrFull)
 	_, err = w.connect("eve.json").Get(ctx, "{board}ada")

@@ -24,11 +24,13 @@ type Balance struct {
 
 // Payment is an entry of an account's history.
 type Payment struct {
-	ID     uint64    `json:"id,string"`
-	From   string    `json:"from"`
-	To     string    `json:"to"`
-	Amount int64     `json:"amount"`
-	Time   time.Time `json:"time"`
+	ID uint64 `json:"id,string"`
+	// Transaction and Time are the same in both histories.
+	Transaction string    `json:"transaction,omitzero"`
+	From        string    `json:"from"`
+	To          string    `json:"to"`
+	Amount      int64     `json:"amount"`
+	Time        time.Time `json:"time"`
 	// Pass begins the key that signed it. It is empty if the owner did.
 	Pass string `json:"pass,omitzero"`
 	Note string `json:"note,omitzero"`
@@ -166,19 +168,29 @@ func (a *App) History(ctx context.Context, member, currency string, last int, be
 	if err != nil {
 		return History{}, err
 	}
-	history := History{More: got[0].More}
-	for _, item := range got[0].Items {
+	entries, err := paymentsOf(got[0].Items)
+	return History{entries, got[0].More}, err
+}
+
+func paymentsOf(items []client.Item) (entries []Payment, err error) {
+	for _, item := range items {
 		var p client.PaymentRecord
 		if err := json.Unmarshal(item.Value, &p); err != nil {
-			return History{}, err
+			return nil, err
 		}
-		entry := Payment{item.ID, p.From.String(), p.To.String(), p.Amount, time.UnixMilli(int64(p.Time)).UTC(), "", strings.ToValidUTF8(string(p.Note), "\uFFFD"), p.Unreadable}
+		entry := Payment{
+			ID: item.ID, From: p.From.String(), To: p.To.String(), Amount: p.Amount, Time: time.UnixMilli(int64(p.Time)).UTC(),
+			Note: strings.ToValidUTF8(string(p.Note), "\uFFFD"), Unreadable: p.Unreadable,
+		}
 		if p.Pass != 0 {
 			entry.Pass = p.Pass.String()
 		}
-		history.Entries = append(history.Entries, entry)
+		if p.Transaction != (wire.ID{}) {
+			entry.Transaction = p.Transaction.String()
+		}
+		entries = append(entries, entry)
 	}
-	return history, nil
+	return entries, nil
 }
 
 // TrimHistory drops an account's payments up to and including an id, which frees its holder's budget.

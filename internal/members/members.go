@@ -35,8 +35,10 @@ type App struct {
 	File    *client.App
 	Do      func(context.Context, client.Txn) (client.Reply, error)
 	Records func(ctx context.Context, group string, kind txn.RecordKind, cursor string) (client.Page, error)
-	Now     func() time.Time
-	Random  io.Reader
+	// View calls read with the app's state at one instant.
+	View   func(ctx context.Context, read func(Gets) error) error
+	Now    func() time.Time
+	Random io.Reader
 	// Scheme is nil for the ring's own.
 	Scheme identity.Scheme
 }
@@ -299,6 +301,10 @@ func (a *App) Members(ctx context.Context) (all []Member, err error) {
 	if err := client.MayManage(a.File); err != nil {
 		return nil, err
 	}
+	return a.roster(ctx)
+}
+
+func (a *App) roster(ctx context.Context) (all []Member, err error) {
 	err = a.eachPage(ctx, client.Roster, txn.RecordMember, func(page []client.Entry, lost []wire.ShortID) error {
 		all = append(all, slices.Repeat([]Member{{Unreadable: true}}, len(lost))...)
 		for _, listed := range page {

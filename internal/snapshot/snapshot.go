@@ -48,6 +48,21 @@ func View(ctx context.Context, c Client, read func(Reader) error) error {
 	return Part{}.View(ctx, c, read)
 }
 
+// Gets runs some gets of one group.
+type Gets = func(context.Context, ...client.Op) ([]client.Result, error)
+
+// ViewByGets is View, for a reader that knows its keys.
+func ViewByGets(ctx context.Context, c Client, read func(Gets) error) error {
+	return View(ctx, c, func(r Reader) error {
+		s, _ := r.(*snapshot)
+		return read(func(ctx context.Context, gets ...client.Op) ([]client.Result, error) {
+			return call(ctx, s.Source, func(timeout time.Duration, done func([]client.Result, error)) func() {
+				return s.core.ReadPinned(s.pins, gets, timeout, done)
+			})
+		})
+	})
+}
+
 // View holds only the part's arcs. Its Reader's Scan lists the Group, if there is one.
 func (p Part) View(ctx context.Context, c Client, read func(Reader) error) (err error) {
 	room := int64(firstRoom)

@@ -113,7 +113,7 @@ func isPayment(pass *wire.Acting, ops []wire.Op) bool {
 	from, to, amount := AccountGroup(currency, pass.Member), ops[1].Name.Group, ops[1].Amount
 	tells := func(entry []byte) bool {
 		p := ParsePayment(entry)
-		return p.Author == pass.Member && p.Pass == pass.Pass && p.To == payee && p.Amount == amount && p.Time == 0 &&
+		return p.Author == pass.Member && p.Pass == pass.Pass && p.To == payee && p.Amount == amount && p.Time == 0 && !p.Long &&
 			len(entry) == len(ops[2].Value) && len(p.Note) <= MaxNoteBytes+SealBytes
 	}
 	return amount > 0 && amount <= MaxAmount && from != to && tells(ops[2].Value) && tells(ops[3].Value) && sameOps(ops[:PaymentOps], []wire.Op{

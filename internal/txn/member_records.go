@@ -154,54 +154,5 @@ func ParseSecrets(value []byte) Secrets {
 	return Secrets{BylineOf(value).Generation, BylineOf(value[BylineBytes:]).Generation, bytes.Clone(value[2*BylineBytes:])}
 }
 
-const (
-	// MaxAmount is the largest payment, credit limit or budget.
-	MaxAmount = escrowLimit - 1
-	// MaxNoteBytes bounds a payment's note, before sealing.
-	MaxNoteBytes = 1 << 10
-
-	paymentBytes = BylineBytes + 4*8
-)
-
-// Payment is an entry of a history. Its Author is the payer, and its Generation that of its note.
-type Payment struct {
-	Byline
-	To     wire.ShortID
-	Amount int64
-	// Pass signed it, or is 0 if the owner did.
-	Pass wire.ShortID
-	// Time is sent as 0, and filled in by the block that stores it.
-	Time wire.Time
-	Note []byte
-}
-
-// Encode gives the entry.
-func (p *Payment) Encode() []byte {
-	entry := p.Append(make([]byte, 0, paymentBytes+len(p.Note)))
-	for _, field := range []uint64{uint64(p.To), uint64(p.Amount), uint64(p.Pass), uint64(p.Time)} {
-		entry = binary.BigEndian.AppendUint64(entry, field)
-	}
-	return append(entry, p.Note...)
-}
-
-// ParsePayment gives zero for an entry that is malformed.
-func ParsePayment(entry []byte) Payment {
-	if len(entry) < paymentBytes {
-		return Payment{}
-	}
-	field := func(i int) wire.ShortID { return wire.ShortIDOf(entry[BylineBytes+8*i:]) }
-	return Payment{BylineOf(entry), field(0), int64(field(1)), field(2), wire.Time(field(3)), entry[paymentBytes:]}
-}
-
-// datedEntry is an op as it is stored, which for a payment's entry is with the block's time.
-func (b *block) datedEntry(op *wire.Op) *wire.Op {
-	if op.Kind != wire.OpInsert || !isRecordOf(RecordHistory, op.Name) {
-		return op
-	}
-	dated := *op
-	if payment := ParsePayment(op.Value); payment.Amount != 0 && payment.Time == 0 {
-		payment.Time = b.Time
-		dated.Value = payment.Encode()
-	}
-	return &dated
-}
+// MaxAmount is the largest payment, credit limit or budget.
+const MaxAmount = escrowLimit - 1

@@ -203,7 +203,7 @@ func (s *Secrets) suit(op *wire.Op) bool {
 	case 0:
 		return present(op.Label) && present(op.Value)
 	case RecordHistory:
-		return len(op.Value) <= paymentBytes && BylineOf(op.Value).Generation == 0 || present(op.Value)
+		return len(ParsePayment(op.Value).Note) == 0 && BylineOf(op.Value).Generation == 0 || present(op.Value)
 	case RecordGrant:
 		return len(op.Value) == 0 || BylineOf(op.Value).Generation == s.Next
 	}

@@ -95,6 +95,9 @@ func QueueLocal(l *ringcohort.Local, given []byte) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if txn.NeedsReceipt {
+		return 0, Invalid("a queued write has no receipt")
+	}
 	return l.Queue(txn)
 }
 

@@ -1,6 +1,7 @@
 package txnjson
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -64,6 +65,15 @@ type (
 		Last   *Int   `json:"last"`
 		Before Serial `json:"before"`
 	}
+	statementArguments struct {
+		balanceArguments
+		From *string `json:"from"`
+		To   *string `json:"to"`
+	}
+	reportArguments struct {
+		Currency string  `json:"currency"`
+		At       *string `json:"at"`
+	}
 	// nothing is the answer of a call that only changes something.
 	nothing struct{}
 )
@@ -75,6 +85,20 @@ func (a resetArguments) life() (life time.Duration, err error) {
 		}
 	}
 	return life, nil
+}
+
+// ParseDate reads a time in RFC 3339, or a day, which begins at midnight in UTC. It gives the zero time for nil.
+func ParseDate(text *string) (date time.Time, err error) {
+	if text == nil {
+		return date, nil
+	}
+	if date, err = time.Parse(time.DateOnly, *text); err != nil {
+		date, err = time.Parse(time.RFC3339, *text)
+	}
+	if err != nil || date.IsZero() {
+		return date, Invalid("%.40q is not a date, such as 2027-01-31 or 2027-01-31T18:00:00+01:00", *text)
+	}
+	return date, nil
 }
 
 // neverZero has a 0 that is given refused, and not taken for the default.
@@ -131,6 +155,21 @@ var memberCalls = map[string]memberCall{
 	"history": taking(func(ctx context.Context, db *ringcohort.Client, a historyArguments) (any, error) {
 		return db.History(ctx, a.Member, a.Currency, countOf(neverZero(a.Last)), uint64(a.Before))
 	}),
+	"statement": taking(func(ctx context.Context, db *ringcohort.Client, a statementArguments) (any, error) {
+		from, early := ParseDate(a.From)
+		to, late := ParseDate(a.To)
+		if err := cmp.Or(early, late); err != nil {
+			return nil, err
+		}
+		return db.Statement(ctx, a.Member, a.Currency, from, to)
+	}),
+	"report": taking(func(ctx context.Context, db *ringcohort.Client, a reportArguments) (any, error) {
+		at, err := ParseDate(a.At)
+		if err != nil {
+			return nil, err
+		}
+		return db.Report(ctx, a.Currency, at)
+	}),
 }
 
 // Members is an app's roster.
@@ -141,7 +180,7 @@ type Members struct {
 // CallMembers makes one of the calls on members and accounts, which is named as in Go but in snake case. Its arguments are a JSON object.
 func CallMembers(ctx context.Context, db *ringcohort.Client, name string, arguments []byte) (any, error) {
 	if memberCalls[name] == nil {
-		return nil, Invalid("unknown call %.40q: use invite, grant, remove_member, reset_member, members, open_account, close_account, trim_history, balance or history", name)
+		return nil, Invalid("unknown call %.40q: use invite, grant, remove_member, reset_member, members, open_account, close_account, trim_history, balance, history, statement or report", name)
 	}
 	return memberCalls[name](ctx, db, arguments)
 }

@@ -64,6 +64,8 @@ func (b Bytes) Decode() ([]byte, error) {
 type txnBody struct {
 	Checks []check `json:"checks"`
 	Ops    []op    `json:"ops"`
+	// Receipt asks for a write's.
+	Receipt bool `json:"receipt,omitzero"`
 }
 
 type check struct {
@@ -146,6 +148,9 @@ func ParseTxn(data []byte) (ringcohort.Txn, error) {
 			return txn, Invalid("ops[%d] %v", i, err)
 		}
 		txn.Ops = append(txn.Ops, decoded)
+	}
+	if txn.NeedsReceipt = body.Receipt; body.Receipt && !txn.Writes() {
+		return txn, Invalid("only a write has a receipt")
 	}
 	return txn, nil
 }

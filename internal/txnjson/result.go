@@ -93,12 +93,18 @@ func PageOf(page ringcohort.Page) Page {
 type Reply struct {
 	Results   []Result `json:"results"`
 	RequestID string   `json:"request_id,omitzero"`
+	// Receipt is the text of its file.
+	Receipt string `json:"receipt,omitzero"`
 }
 
 // ReplyTo pairs a reply's results with their ops. A write gives only what the ring has settled: an
 // add that was held in reserve has neither a balance nor a version yet.
 func ReplyTo(txn ringcohort.Txn, reply ringcohort.Reply) Reply {
 	out := Reply{Results: make([]Result, len(reply.Results)), RequestID: reply.RequestID}
+	if txn.NeedsReceipt && reply.Receipt != nil {
+		file, _ := reply.Receipt.MarshalJSON() // it is whole at once
+		out.Receipt = string(file)
+	}
 	for i, r := range reply.Results {
 		if txn.Ops[i].Kind == ringcohort.OpGet {
 			out.Results[i] = Got("", r)

@@ -159,7 +159,7 @@ export class Client {
   }
 
   /** Pays the member with an address. The owner may give a name, and says whom it is `from`. */
-  pay(to: string, amount: T.Amount, currency: string, options: T.TxnOptions & { note?: string; from?: string } = {}): Promise<T.Written> {
+  pay(to: string, amount: T.Amount, currency: string, options: T.TxnOptions & T.Proof & { note?: string; from?: string } = {}): Promise<T.Written> {
     return this.#one({ op: "pay", to, amount, currency }, options);
   }
 
@@ -171,6 +171,21 @@ export class Client {
   /** Reads an account's newest 100 payments, or its `last` 1 to 1,000. */
   history(currency: string, options: T.CallOptions & Pick<T.ItemRange, "last" | "before"> & { member?: string } = {}): Promise<T.History> {
     return this.#members("history", { ...fieldsOf(options), currency });
+  }
+
+  /** Reads the payments that are dated `from` one time until before another, and the balances at both ends. */
+  statement(currency: string, options: T.CallOptions & { member?: string; from?: Date; to?: Date } = {}): Promise<T.Statement> {
+    return this.#members("statement", { ...fieldsOf(options), currency });
+  }
+
+  /** Yields an account at once, and again after it changes, with every payment since a `cursor`. With none, it begins from now. */
+  watchAccount(currency: string, options: Pick<T.CallOptions, "signal"> & { member?: string; cursor?: T.Serial | undefined } = {}): AsyncGenerator<T.AccountNews, void, undefined> {
+    return this.#follow("watchAccount", { ...fieldsOf(options), currency });
+  }
+
+  /** Reads all of a currency's balances `at` a time, or now. It needs the app's file, or a device that may export. */
+  report(currency: string, options: T.CallOptions & { at?: Date } = {}): Promise<T.Report> {
+    return this.#members("report", { ...fieldsOf(options), currency });
   }
 
   /**
@@ -236,7 +251,8 @@ export class Client {
   }
 
   async #one(op: T.Op & { key?: string }, options: T.WriteOptions): Promise<T.Written> {
-    const { results, ...reply } = await this.transact(txnOf(op, part(options, false)), part(options, true));
+    const { receipt, ...own } = part(options, false) as T.Proof;
+    const { results, ...reply } = await this.transact({ ...txnOf(op, own), ...(receipt !== undefined && { receipt }) }, part(options, true));
     return { ...results[0], ...reply } as T.Written;
   }
 

@@ -4,7 +4,7 @@ import type { Bytes } from "./types.js";
 
 /** To leave one of these out because a variable was unset would drop a guard that was meant. */
 const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix", "where", "field", "fields"]);
-const counters = new Set(["balance", "amount", "credit_limit", "number", "min", "max"]);
+const counters = new Set(["balance", "amount", "credit_limit", "number", "min", "max", "opening", "closing", "sum"]);
 const dates = new Set(["expires_at", "time", "as_of", "queued_at"]);
 
 /** As `await` sees it, so that another frame's or library's counts too. */
@@ -38,6 +38,7 @@ function outward(value: unknown, name: string): unknown {
   if (isPromise(value)) throw failure("invalid", `${name} is a promise: await it`);
   if (typeof value === "bigint") return String(value);
   if (typeof value !== "object") return value;
+  if (value instanceof Date && ["from", "to", "at"].includes(name)) return Number.isNaN(value.getTime()) ? String(value) : value.toISOString();
   if (Array.isArray(value)) return value.map((item, i) => outward(item, `${name}[${i}]`));
   return Object.fromEntries(
     Object.entries(fieldsOf(value)).map(([field, inner]) =>

@@ -24,7 +24,12 @@ export interface Guard {
   ifVersion?: Serial;
 }
 
-export interface WriteOptions extends TxnOptions, Guard {}
+export interface Proof {
+  /** Asks for the write's receipt. */
+  receipt?: boolean;
+}
+
+export interface WriteOptions extends TxnOptions, Guard, Proof {}
 
 export interface Expiry {
   ttlMs?: number;
@@ -63,7 +68,7 @@ export type Op =
     ));
 
 /** Checks and ops that take effect together or not at all. */
-export interface Txn {
+export interface Txn extends Proof {
   checks?: Check[];
   ops?: Op[];
 }
@@ -111,11 +116,14 @@ export interface State extends Result, Name {
 
 export interface Written extends Result {
   requestId: string;
+  /** The text of a file for `ringcohort verify`, if it was asked for. */
+  receipt?: string;
 }
 
 export interface Reply {
   results: Result[];
   requestId?: string;
+  receipt?: string;
 }
 
 /** A stored key that the device's file cannot unseal. */
@@ -191,7 +199,7 @@ export interface LocalPage extends Aged, Pick<Page, "next" | "nextBase64"> {
 export interface Clash {
   id: number;
   /** To insist, queue its `ops` again. */
-  txn: Required<Txn>;
+  txn: Required<Pick<Txn, "checks" | "ops">>;
   queuedAt: Date;
   problem: Problem;
 }
@@ -241,6 +249,8 @@ export interface Balance {
 /** Voters vouch for all but the note. */
 export interface Payment {
   id: Serial;
+  /** Begins its receipt's. This and the time are the same in both histories. */
+  transaction?: string;
   from: string;
   to: string;
   amount: bigint;
@@ -256,6 +266,29 @@ export interface History {
   entries: Payment[];
   /** Whether there are older ones. */
   more?: boolean;
+}
+
+export interface Statement {
+  address: string;
+  opening: bigint;
+  closing: bigint;
+  /** By date. */
+  entries: Payment[];
+  /** Some payments may be missing, and count in `opening` instead. */
+  trimmed?: boolean;
+}
+
+export interface AccountNews extends Balance {
+  entries: Payment[];
+  /** The balance counts payments that are yet to be given. */
+  more?: boolean;
+  cursor: Serial;
+}
+
+export interface Report {
+  accounts: { name: string; address: string; balance: bigint; trimmed?: boolean }[];
+  /** 0, unless payments since then have been trimmed, or deleted with a closed account. */
+  sum: bigint;
 }
 
 export interface Location {

@@ -99,7 +99,7 @@ test("a club's members share a list, search and pay, with a signal or without", 
 
   await signal(ada, true);
   await ada.getByText("too little money").waitFor();
-  await ada.getByText("-3 hours").waitFor();
+  await ada.getByText("-3 hours", { exact: true }).waitFor();
   await ada.getByRole("button", { name: "Use mine" }).waitFor();
   await look(ada, "clashes");
   await ada.getByRole("button", { name: "Use mine" }).tap();
@@ -109,7 +109,12 @@ test("a club's members share a list, search and pay, with a signal or without", 
   await bo.getByRole("link", { name: "Account" }).tap();
   await rowOf(bo, "From Ada").getByText("the puncture").waitFor();
   assert.equal(await bo.locator("#balance").textContent(), "3 hours");
+  await bo.getByText("From 0 to 3 hours").waitFor();
   await look(bo, "account");
+  await pay(ada, "bicy", 2);
+  await bo.getByText("From 0 to 5 hours").waitFor();
+  await bo.getByRole("button", { name: "Last month" }).tap();
+  await bo.getByText("From 0 to 0 hours").waitFor();
 
   await rowOf(owner, "Bo").getByRole("button", { name: "Remove" }).tap();
   await rowOf(owner, "Bo").waitFor({ state: "detached" });
