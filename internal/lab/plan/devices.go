@@ -14,7 +14,7 @@ type Device struct {
 	Class       *scenario.Class
 	ClockOffset time.Duration
 	Network
-	// Page is set for a web page. A real run takes it for any client without UDP.
+	// Page is set for a web page. In a real run it shakes hands as a page does, but over bare TCP.
 	Page bool
 }
 

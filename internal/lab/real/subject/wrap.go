@@ -62,3 +62,8 @@ func (e emptying) Receive(from host.Sender, m wire.Message) {
 	}
 	e.Machine.Receive(from, m)
 }
+
+// Guide implements host.Guide. Without it, every page's first request would take a round trip more than outside the lab.
+func (e emptying) Guide(from host.Sender, m *wire.Locate, answer func(wire.Message, bool)) {
+	e.Machine.(host.Guide).Guide(from, m, answer)
+}

@@ -97,7 +97,11 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 		open := sync.OnceValues(func() (*ringcohort.Client, error) {
 			file := *config.File // but for its key, it is what App.Device makes
 			file.Charters, file.Entries = outlined, genesis.DeviceEntries(config.File, n)
-			return connect(file, networkOf(n))
+			network := networkOf(n)
+			if config.Plan.Device(n).Page {
+				network = transport.Doors(network.Dial)
+			}
+			return connect(file, network)
 		})
 		exit := func() {
 			if device, err := open(); err == nil {
