@@ -22,8 +22,11 @@ func (c *Courier) Glance(at ring.Position, done func(Delivery)) *Errand {
 
 // width is how many paths the lookup follows.
 func (l *lookup) width() int {
-	if l.glance {
+	switch {
+	case l.glance:
 		return 1
+	case l.riding != nil:
+		return ridingPaths
 	}
 	return paths
 }

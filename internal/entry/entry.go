@@ -81,6 +81,8 @@ type sight struct {
 	// cert has been checked, or is nil.
 	cert             *wire.Cert
 	heardAt, askedAt time.Duration
+	// from is its holder, if that one brought a later certificate.
+	from wire.Key
 }
 
 // Entry is one peer's part in first contacts.
@@ -204,7 +206,7 @@ func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) {
 		s.cert = last.cert
 	}
 	if m.Time != nil && (s.cert == nil || m.Time.Vote.RunTime() > s.cert.Vote.RunTime()) && cohort.CheckCert(e.Trust, m.Time) == nil {
-		s.cert = wire.Own(m.Time, m.Msgsize())
+		s.cert, s.from = wire.Own(m.Time, m.Msgsize()), from
 	}
 	if s.cert != nil {
 		s.term = max(s.term, s.cert.Vote.Round.Term)

@@ -308,16 +308,16 @@ func TestALargeAppsDevicesOverrunNoEntry(t *testing.T) {
 			return true
 		})
 		answered := 0
-		for i := range 400 { // in two seconds
+		for i := range 500 { // in two seconds
 			device, _ := app.Device(sim.HostConfig{}).Cold()
 			device.Do(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: fmt.Sprint("k", i)}}}, app.Timeout, func(_ client.Reply, err error) {
 				require.NoError(t, err)
 				answered++
 			})
-			r.Run(5 * time.Millisecond)
+			r.Run(4 * time.Millisecond)
 		}
 		r.Run(2 * time.Second)
-		require.Equal(t, 400, answered)
+		require.Equal(t, 500, answered)
 		return directions
 	}
 	require.Greater(t, turnedAway(r.Genesis.App("few")), 400)

@@ -55,7 +55,7 @@ func (v *visit) proceed() {
 	}
 	dates := age < quietGap || s != nil && s.cert != nil && s.cert.Vote.RunTime() > v.lookup.Since
 	if (age >= sightGap || !dates) && (s == nil || now-s.askedAt > e.Peer.Patience()) {
-		if v.fetch(holders); s != nil {
+		if v.fetch(holders, s); s != nil {
 			s.askedAt = now
 		}
 	}
@@ -69,12 +69,15 @@ func (v *visit) proceed() {
 	}
 }
 
-// fetch spares the coordinator if it can. A client gives its entries consecutive lots, so that they ask different holders.
-func (v *visit) fetch(holders []wire.Hint) {
+// fetch spares the coordinator if it can, and keeps to a holder that has served, which saves a handshake.
+// A client gives its entries consecutive lots, so that they ask different holders.
+func (v *visit) fetch(holders []wire.Hint, last *sight) {
 	if len(holders) > 2 {
 		holders = holders[1:]
 	}
-	if len(holders) > 0 {
+	if i := slices.IndexFunc(holders, func(h wire.Hint) bool { return last != nil && h.ID == last.from }); i >= 0 {
+		v.ask(holders[i])
+	} else if len(holders) > 0 {
 		v.ask(holders[int(v.lookup.Lot)%len(holders)])
 	}
 }

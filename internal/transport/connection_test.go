@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"strings"
@@ -76,8 +77,9 @@ func TestOnlyHoldersOfGoodCardsGetIn(t *testing.T) {
 	expired.Seed = phone
 	borrower, err := New(w.peerConfig())
 	require.NoError(t, err)
-	borrower.certificate, err = newCertificate(borrower.config.Seed, w.peerConfig().Grant, mainProtocol)
+	others, err := newCertificate(borrower.config.Seed, w.peerConfig().Grant, mainProtocol, 1)
 	require.NoError(t, err)
+	borrower.certificate = func() (tls.Certificate, error) { return others, nil }
 	borrowed := &end{Loop: borrower, down: make(chan wire.Key, 1)}
 	borrower.Start(func() host.Machine { return borrowed })
 	defer borrower.Close()

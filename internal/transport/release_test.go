@@ -18,7 +18,7 @@ func otherRelease(t *testing.T, config Config, protocol string) *tls.Config {
 	if versionOf(protocol) < 3 {
 		named = ""
 	}
-	certificate, err := newCertificate(config.Seed, config.Grant, named)
+	certificate, err := newCertificate(config.Seed, config.Grant, named, 1)
 	require.NoError(t, err)
 	other := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{protocol}, InsecureSkipVerify: true}
 	if named != "" {

@@ -11,9 +11,11 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
+	"math/big"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -21,24 +23,24 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-type certificate = tls.Certificate
+type certificate = func() (tls.Certificate, error)
 
-// certify gives the loop its certificate and its run.
-func (l *Loop) certify() (err error) {
-	if l.certificate, err = newCertificate(l.config.Seed, l.config.Grant, mainProtocol); err == nil {
-		l.thisRun = l.certificate.Leaf.SerialNumber.Uint64()
-	}
-	return err
+// certify makes the loop's certificate when it is first needed. Most clients never do.
+func (l *Loop) certify() {
+	l.certificate = sync.OnceValues(func() (tls.Certificate, error) {
+		return newCertificate(l.config.Seed, l.config.Grant, mainProtocol, l.thisRun)
+	})
 }
 
 // grantExtension lies in the arc that X.660 sets aside for examples: only peers ever read it.
 var grantExtension = asn1.ObjectIdentifier{2, 999, 7400, 1}
 
 // newCertificate wraps a grant in a self-signed certificate, so that checking it costs no round
-// trip. The random serial number tells one run of a peer from the next.
-func newCertificate(seed identity.Seed, grant *wire.Grant, protocol string) (tls.Certificate, error) {
+// trip. The serial number tells one run of a peer from the next.
+func newCertificate(seed identity.Seed, grant *wire.Grant, protocol string, run uint64) (tls.Certificate, error) {
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{
+		SerialNumber:    new(big.Int).SetUint64(run),
 		Subject:         pkix.Name{CommonName: protocol},
 		ExtraExtensions: []pkix.Extension{{Id: grantExtension, Value: wire.Append(nil, grant)}},
 	}
@@ -67,10 +69,14 @@ func (l *Loop) grantIn(certificate *x509.Certificate) (*wire.Grant, error) {
 }
 
 func (l *Loop) shakeTLS(ctx context.Context, k *connection, dialled *host.Addr, protocols []string) error {
+	own, err := l.certificate()
+	if err != nil {
+		return err
+	}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		Certificates:                []tls.Certificate{l.certificate},
+		Certificates:                []tls.Certificate{own},
 		NextProtos:                  protocols,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
@@ -86,7 +92,7 @@ func (l *Loop) shakeTLS(ctx context.Context, k *connection, dialled *host.Addr, 
 	}
 	conn := side(k.raw, config)
 	k.conn = conn
-	err := conn.HandshakeContext(ctx)
+	err = conn.HandshakeContext(ctx)
 	l.noteRefusedName(dialled, err)
 	return err
 }

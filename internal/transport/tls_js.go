@@ -11,10 +11,7 @@ import (
 
 type certificate struct{}
 
-func (l *Loop) certify() error {
-	l.certificate, l.thisRun = certificate{}, l.random.Uint64()
-	return nil
-}
+func (l *Loop) certify() { l.certificate = certificate{} }
 
 func (*Loop) shakeTLS(context.Context, *connection, *host.Addr, []string) error {
 	return errors.ErrUnsupported
