@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -17,9 +16,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
-
-// exportGCPercent costs little, since most of the heap is an index with no pointers.
-const exportGCPercent = 40
 
 type exportCommand struct {
 	appFlags
@@ -37,7 +33,6 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	defer debug.SetGCPercent(debug.SetGCPercent(exportGCPercent))
 	return c.withApp(func(app *ringcohort.App) error {
 		client.WithRecords(app)
 		return c.connect(app, func(client *ringcohort.Client) error {
@@ -47,8 +42,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 					return txnjson.Invalid("a group's name cannot be empty")
 				}
 			}
+			progress := newKeyProgress(os.Stderr)
 			exported, err := c.write(ctx, backup.Export{
-				Client: client, App: app, Live: c.Live, Group: group, AllowMissing: c.AllowMissing, Progress: keyProgress("read"),
+				Client: client, App: app, Live: c.Live, Group: group, AllowMissing: c.AllowMissing, Progress: progress.show, Phases: progress.begin,
 				Approve: func(exported backup.Exported) error { return checkComplete(ctx, client, app, exported) },
 			})
 			if err != nil {
@@ -187,17 +183,15 @@ type importCommand struct {
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.withRecords(func(client *ringcohort.Client) error {
-		// The file is read twice, which a pipe cannot be, and must not change in between.
-		file, discard, err := safefile.Scratch()
-		if err != nil {
-			return err
-		}
-		defer discard()
-		if _, err := interruptible(ctx, func() (int64, error) { return c.copyInput(file) }); err != nil {
-			return err
-		}
+		// A read of a terminal or a pipe heeds no interrupt, so it goes through one of our own.
+		file, input := io.Pipe()
+		defer file.Close()
+		defer context.AfterFunc(ctx, func() { input.CloseWithError(ctx.Err()) })()
+		go func() { input.CloseWithError(c.copyInput(input)) }()
+		progress := newKeyProgress(os.Stderr)
 		report, err := backup.Import{
-			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Unreadable: c.Unreadable, Progress: keyProgress("imported"),
+			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Unreadable: c.Unreadable,
+			Progress: progress.show, Phases: progress.begin,
 			Waiting: sync.OnceFunc(func() {
 				fmt.Fprintln(os.Stderr, "waiting for room: the ring remembers each write for about 90 minutes, and that counts against the quota. "+
 					"The import carries on by itself, and is quicker with a larger quota")
@@ -239,9 +233,9 @@ func (c *importCommand) conclude(report backup.Imported) error {
 		text += fmt.Sprintf("; %d passes, rights and accounts have been removed, reset or lowered since the export, and stay so: see `ringcohort member list`", report.Withheld)
 	}
 	if len(report.Kept) > 0 {
-		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept), someOf(report.Kept))
+		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept)+report.MoreKept, someOf(report.Kept))
 	}
-	switch others := fmt.Sprintf("; %d other keys remain that the file lacks, such as %q", len(report.Others), someOf(report.Others)); {
+	switch others := fmt.Sprintf("; %d other keys remain that the file lacks, such as %q", len(report.Others)+report.MoreOthers, someOf(report.Others)); {
 	case report.Partial != nil && !report.OthersKnown:
 		text += fmt.Sprint("; the file ", report.Partial)
 	case !report.OthersKnown:
@@ -272,7 +266,8 @@ func (c *importCommand) conclude(report backup.Imported) error {
 		Kept      []string       `json:"kept"`
 		Deleted   int            `json:"deleted"`
 		Others    []txnjson.Name `json:"others"`
-	}{report.Written, report.Unchanged, report.Expired, report.Withheld, report.Kept, report.Deleted, others}, text)
+		More      int            `json:"more_others,omitzero"`
+	}{report.Written, report.Unchanged, report.Expired, report.Withheld, report.Kept, report.Deleted, others, report.MoreOthers}, text)
 	return nil
 }
 
@@ -291,29 +286,37 @@ func warnOfUnreadable(keys []ringcohort.Unreadable) {
 	}
 }
 
-func (c *importCommand) copyInput(to io.Writer) (int64, error) {
-	if c.File == "-" {
-		return io.Copy(to, os.Stdin)
+func (c *importCommand) copyInput(to io.Writer) (err error) {
+	from := os.Stdin
+	if c.File != "-" {
+		if from, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer from.Close()
 	}
-	from, err := os.Open(c.File)
-	if err != nil {
-		return 0, err
-	}
-	defer from.Close()
-	return io.Copy(to, from)
+	_, err = io.Copy(to, from)
+	return err
 }
 
 // keyProgress reports on standard error, at most once a second.
-func keyProgress(verb string) backup.Progress {
-	last := time.Now()
-	return func(done, total int) {
-		if time.Since(last) < time.Second {
-			return
-		}
-		if last = time.Now(); total == 0 {
-			fmt.Fprintf(os.Stderr, "%s %d keys\n", verb, done)
-		} else {
-			fmt.Fprintf(os.Stderr, "%s %d of %d keys\n", verb, done, total)
-		}
+type keyProgress struct {
+	out          io.Writer
+	verb         string
+	began, shown time.Time
+}
+
+func newKeyProgress(out io.Writer) *keyProgress { return &keyProgress{out: out, shown: time.Now()} }
+
+func (p *keyProgress) begin(verb string) { p.verb, p.began = verb, time.Now() }
+
+func (p *keyProgress) show(done, total int) {
+	if time.Since(p.shown) < time.Second {
+		return
 	}
+	if p.shown = time.Now(); total == 0 || done == 0 {
+		fmt.Fprintf(p.out, "%s %d keys\n", p.verb, done)
+		return
+	}
+	left := time.Duration(float64(time.Since(p.began)) * float64(total-done) / float64(done))
+	fmt.Fprintf(p.out, "%s %d of %d keys, about %v left\n", p.verb, done, total, left.Round(time.Second))
 }

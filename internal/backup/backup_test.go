@@ -156,8 +156,8 @@ func churn(m *wholetest.Memory, busy int) {
 }
 
 func money(t *testing.T, export string) (sum int64) {
-	_, err := eachRecord(t.Context(), strings.NewReader(export), func(_ int, _ string, r ringcohort.Result) error {
-		sum += r.Number
+	_, err := eachRecord(t.Context(), strings.NewReader(export), func(e *entry) error {
+		sum += e.want.Number
 		return nil
 	})
 	require.NoError(t, err)

@@ -26,9 +26,13 @@ type timeBank struct {
 	addresses []string
 }
 
-func newTimeBank(t *testing.T, members int) (b timeBank) {
+func newTimeBank(t *testing.T, members int) timeBank {
+	return newTimeBankIn(t, peertest.Start(t, peertest.Config{}), members)
+}
+
+func newTimeBankIn(t *testing.T, ring *peertest.Ring, members int) (b timeBank) {
 	var err error
-	b.app, err = ringcohort.LoadApp(peertest.Start(t, peertest.Config{}).OwnerFile(t))
+	b.app, err = ringcohort.LoadApp(ring.OwnerFile(t))
 	require.NoError(t, err)
 	b.Client, err = ringcohort.Connect(b.app, ringcohort.Remember(""), ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
@@ -94,18 +98,14 @@ func TestBalancesSumToZeroAfterAnImportDuringPayments(t *testing.T) {
 	require.Zero(t, sum)
 }
 
-// onceChecked is a file that acts when an import has checked it, and goes back to write it.
-type onceChecked struct {
-	io.ReadSeeker
-	passes int
-	act    func()
-}
-
-func (f *onceChecked) Seek(offset int64, whence int) (int64, error) {
-	if f.passes++; f.passes == 2 {
-		f.act()
+// onceChecked acts when an import has checked the app's records against its file, and has yet to change anything.
+func onceChecked(act func()) Phases {
+	once := sync.OnceFunc(act)
+	return func(verb string) {
+		if verb == "compared" {
+			once()
+		}
 	}
-	return f.ReadSeeker.Seek(offset, whence)
 }
 
 func TestOverwriteUndoesNoPaymentOrRemovalMadeMeanwhile(t *testing.T) {
@@ -117,11 +117,11 @@ func TestOverwriteUndoesNoPaymentOrRemovalMadeMeanwhile(t *testing.T) {
 	pass, err := ringcohort.Join(ctx, invited.Link, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 
-	_, err = Import{Client: b.backups, Overwrite: true, Progress: quiet}.Run(ctx, &onceChecked{ReadSeeker: b.export(t, ""), act: func() {
+	_, err = Import{Client: b.backups, Overwrite: true, Progress: quiet, Phases: onceChecked(func() {
 		_, err := b.Pay(ctx, "m1", 5, "hours", ringcohort.From("m0"))
 		require.NoError(t, err)
 		require.NoError(t, b.RemoveMember(ctx, "m2", ""))
-	}})
+	})}.Run(ctx, b.export(t, ""))
 	require.NoError(t, err)
 
 	removed, err := ringcohort.Connect(pass, ringcohort.Remember(""), ringcohort.Timeout(time.Minute))

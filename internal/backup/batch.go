@@ -3,173 +3,157 @@ package backup
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
 )
 
 // Small keys of one arc are read in one request and written in another, with the very checks and ops that each
 // would have alone. A batch is only ever a short cut: whatever it cannot settle is then tried key by key.
+//
+// Each arc has a lane, which goes through its part of a stage at the pace that the arc bears. All lanes share one flight, which
+// grows as far as the client's own link bears.
 
 const (
-	// keyWeight stands for a key's cost to voters, so that a flight has at most 2,048 under way.
-	keyWeight = 512
-	// windowWeight is how much of a file is sorted into arcs at a time, and batchWeight the most in one batch.
-	windowWeight = 16 << 20
-	batchWeight  = flightBytes / 8
+	// keyWeight stands for a key's cost to voters, so that an arc has at most 2,048 under way.
+	keyWeight   = 512
+	batchWeight = flightBytes / 8
+	// lanesAtOnce keeps well within the Go client's links.
+	lanesAtOnce = 256
+	// A lane looks its arc up again after lookEvery batches, since it may have split.
+	lookEvery = 64
 )
 
-// entry is a line of the file.
-type entry struct {
-	line int
-	key  string
-	want ringcohort.Result
+func weightOf(key string, ops int, valueBytes int64) int64 {
+	return int64(ops)*max(keyWeight, 2*int64(len(key))) + valueBytes
 }
 
-func (e *entry) weight() int64 {
-	return int64(e.ops())*max(keyWeight, 2*int64(len(e.key))) + bytesOf(e.want)
+// batcher is one pass over a stage.
+type batcher struct {
+	stage *stage
+	// arcs is nil if keys must go alone.
+	arcs snapshot.Client
+	// together reports false, and no error, if it has changed nothing. It may be nil.
+	together func(context.Context, []staged) (bool, error)
+	alone    func(context.Context, staged) error
+
+	flight flight
+	lanes  *semaphore.Weighted
+	// stopped ends the pass, but cancels no write, which could then land during the next.
+	stopped atomic.Bool
 }
 
-// ops leaves out the delete that may come first, and the trim that ends an empty list.
-func (e *entry) ops() int { return max(1, len(e.want.Items)) }
+func (b *batcher) run(ctx context.Context) error {
+	b.flight, ctx = newFlight(ctx)
+	b.lanes = semaphore.NewWeighted(lanesAtOnce)
+	b.flight.Go(func() error { return b.lane(ctx, ring.Arc{}, nil) })
+	return b.flight.Wait()
+}
 
-// small implies that it is written in one step.
-func (e *entry) small() bool { return e.ops() <= batchItems && e.weight() <= batchWeight/2 }
-
-// batches splits small entries by arc, and by the limits on a transaction.
-func (m Import) batches(ctx context.Context, window []*entry) (all [][]*entry) {
-	keys := make([]string, len(window))
-	for i, e := range window {
-		keys[i] = e.key
+// lane goes through a span's rows from a key of the table on. It keeps the arc of the first, and hands later ones on.
+func (b *batcher) lane(ctx context.Context, span ring.Arc, from []byte) error {
+	if b.lanes.Acquire(ctx, 1) != nil {
+		return interrupted(ctx)
 	}
-	for _, inArc := range snapshot.ByArc(ctx, m.arcs, keys) {
-		var batch []*entry
-		ops, weight := 0, int64(0)
-		for _, i := range inArc {
-			e := window[i]
-			if len(batch) == ringcohort.MaxTxnKeys-tradeKeys || ops+e.ops()+2 > client.MaxTxnSteps-tradeKeys || weight+e.weight() > batchWeight {
-				all, batch, ops, weight = append(all, batch), nil, 0, 0
+	defer b.lanes.Release(1)
+	// A write that times out ends an import, and what a coordinator's uplink carries is not known beforehand.
+	// So an arc begins with as many keys as would go singly.
+	keys, room := newWindow(workers, flightBytes/keyWeight), semaphore.NewWeighted(flightBytes)
+	for batches := 0; !b.stopped.Load(); batches++ {
+		rows, err := b.stage.next(span, from, int(min(keys.size(), ringcohort.MaxTxnKeys)))
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if b.arcs != nil && len(rows) > 1 && batches%lookEvery == 0 {
+			first := rows[0].slot.position()
+			arc, err := snapshot.ArcAt(ctx, b.arcs, first)
+			if err != nil { // the key's own request will say more
+				rows, batches = rows[:1], -1
 			}
-			batch, ops, weight = append(batch, e), ops+e.ops()+2, weight+e.weight()
+			for ; span.Depth < arc.Depth; span = ring.ArcAt(first, span.Depth+1) {
+				if later, from := span.Halves()[1], from; !later.Contains(first) {
+					b.flight.widen()
+					b.flight.Go(func() error { return b.lane(ctx, later, from) })
+				}
+			}
 		}
-		all = append(all, batch)
+		batch, large, last := b.cut(span, rows)
+		from = append(last.key(), 0)
+		b.startEach(ctx, large)
+		var weight, share int64
+		for _, row := range batch {
+			weight, share = weight+row.weight, share+max(row.weight, flightBytes/keys.size())
+		}
+		if share = min(share, flightBytes); room.Acquire(ctx, share) != nil {
+			break
+		}
+		b.flight.Go(func() error {
+			defer room.Release(share)
+			return b.send(ctx, batch, weight, keys)
+		})
 	}
-	// The file's order also spreads the batches that are under way over the arcs.
-	slices.SortFunc(all, func(a, b []*entry) int { return a[0].line - b[0].line })
-	return all
+	return interrupted(ctx)
 }
 
-// restoreBatch gives no fates and no error if nothing was changed, and the keys must go alone.
-func (m Import) restoreBatch(ctx context.Context, batch []*entry) ([]fate, error) {
-	var read, write ringcohort.Txn
-	for _, e := range batch {
-		// A list that is longer than the file's differs from it.
-		read.Ops = append(read.Ops, ringcohort.Op{Kind: ringcohort.OpGet, Key: e.key, Limit: len(e.want.Items) + 1, Mark: true})
-	}
-	reply, err := m.impatient.Do(ctx, read)
-	if err != nil {
-		return nil, nil //nolint:nilerr // a key that is unreadable, denied or too large must not stop the others
-	}
-	fates := make([]fate, len(batch))
-	for i, e := range batch {
-		have := reply.Results[i]
-		if have.More && len(have.Items) <= len(e.want.Items) || client.UnreadableItem(have) != nil {
-			return nil, nil
+// cut takes rows until they fill a transaction, or leave the span.
+func (b *batcher) cut(span ring.Arc, rows []staged) (batch, large []staged, last staged) {
+	var ops, weight int64
+	for _, row := range rows {
+		switch {
+		case !span.Contains(row.slot.position()):
+			return batch, large, last
+		case b.arcs == nil || b.together == nil || !row.small():
+			large = append(large, row)
+		case ops+row.ops+2 > client.MaxTxnSteps || weight+row.weight > batchWeight: // a delete may come first, and a trim last
+			return batch, large, last
+		default:
+			batch, ops, weight = append(batch, row), ops+row.ops+2, weight+row.weight
 		}
-		var steps [][]ringcohort.Op
-		if fates[i], steps = m.plan(e.key, e.want, have, false); fates[i] == written {
-			write.Checks, write.Ops = append(write.Checks, asRead(e.key, have)), append(write.Ops, steps[0]...)
-		}
+		last = row
 	}
-	if applied, err := m.tryBatch(ctx, write); !applied {
-		return nil, err
-	}
-	return fates, nil
+	return batch, large, last
 }
 
-// tryBatch gives an error only if the write may still be applied.
-func (m Import) tryBatch(ctx context.Context, write ringcohort.Txn) (applied bool, err error) {
-	if len(write.Ops) > 0 {
-		_, err = m.impatient.Do(ctx, client.Restoring(write))
-	}
-	if errors.Is(err, ringcohort.ErrOutcomeUnknown) {
-		return false, err
-	}
-	return err == nil, nil
-}
-
-// throttle finds how many keys the ring can bear at once. A write that times out ends an import, and what a coordinator's
-// uplink carries is not known beforehand. So it begins with as many as would go singly, and goes by how long batches take.
-type throttle struct {
-	mu   sync.Mutex
-	keys int
-}
-
-const slowBatch = ringcohort.DefaultTimeout / 4
-
-// start cuts a batch that is more than may be under way.
-func (t *throttle) start(ctx context.Context, f flight, batch []*entry, work func([]*entry) error) {
-	t.mu.Lock()
-	keys := t.keys
-	t.mu.Unlock()
-	for piece := range slices.Chunk(batch, keys) {
-		var share int64
-		for _, e := range piece {
-			share += max(e.weight(), int64(flightBytes/keys))
-		}
-		f.start(ctx, share, func() error {
-			began := time.Now()
-			err := work(piece)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			if time.Since(began) > slowBatch {
-				t.keys = max(t.keys-len(piece)/2, workers)
-			} else {
-				t.keys = min(t.keys+len(piece)/2, flightBytes/keyWeight)
+func (b *batcher) send(ctx context.Context, batch []staged, weight int64, keys *window) (err error) {
+	settled := false
+	if len(batch) > 1 {
+		err = b.flight.do(ctx, weight, func() (err error) {
+			if settled = b.stopped.Load(); !settled {
+				began := time.Now()
+				settled, err = b.together(ctx, batch)
+				keys.note(int64(len(batch)), time.Since(began))
 			}
 			return err
 		})
 	}
+	if err == nil && !settled {
+		b.startEach(ctx, batch)
+	}
+	return err
 }
 
-// removeInBatches deletes keys that still have the versions which a scan found, and returns the others.
-func (m Import) removeInBatches(ctx context.Context, keys []string, versions map[string]uint64, deleted *atomic.Int64) (left []string, err error) {
-	if m.arcs == nil {
-		return keys, nil
+func (b *batcher) startEach(ctx context.Context, rows []staged) {
+	for i := 0; i < len(rows) && ctx.Err() == nil && !b.stopped.Load(); i++ {
+		b.flight.start(ctx, rows[i].weight, func() error { return b.alone(ctx, rows[i]) })
 	}
-	var mu sync.Mutex
-	group, ctx := newFlight(ctx)
-	for part := range slices.Chunk(keys, windowWeight/keyWeight) {
-		var window []*entry
-		for _, key := range part {
-			window = append(window, &entry{line: len(window), key: key})
-		}
-		for _, batch := range m.batches(ctx, window) {
-			m.throttle.start(ctx, group, batch, func(batch []*entry) error {
-				var write ringcohort.Txn
-				for _, e := range batch {
-					op := ringcohort.Op{Kind: ringcohort.OpDelete, Key: e.key}
-					write.Checks, write.Ops = append(write.Checks, client.AtVersion(op, versions[e.key])), append(write.Ops, op)
-				}
-				applied, err := m.tryBatch(ctx, write)
-				if applied {
-					deleted.Add(int64(len(batch)))
-					return nil
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				for _, e := range batch {
-					left = append(left, e.key)
-				}
-				return err
-			})
-		}
+	if len(rows) > 0 && ctx.Err() != nil {
+		b.flight.Go(func() error { return interrupted(ctx) })
 	}
-	err = group.Wait()
-	return left, err
+}
+
+// tryBatch gives an error only if the write may still be applied, or no other can be.
+func (m Import) tryBatch(ctx context.Context, write ringcohort.Txn) (applied bool, err error) {
+	if len(write.Ops) > 0 {
+		_, err = m.impatient.Do(ctx, client.Restoring(write))
+	}
+	if errors.Is(err, ringcohort.ErrOutcomeUnknown) || errors.Is(err, errTakenOver) {
+		return false, err
+	}
+	return err == nil, nil
 }

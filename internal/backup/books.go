@@ -87,7 +87,7 @@ func (m Import) checkBooks(state condition) error {
 }
 
 // suspendDifferences makes each of the file's currencies sum to 0, unless the app has that already with the same difference.
-func (m Import) suspendDifferences(lines map[string]int) {
+func (m Import) suspendDifferences() {
 	flawed := m.saved.flaw() != ""
 	m.saved.eachAccount(func(_ string, address wire.ShortID, terms members.Account) { // one limit may carry the missing accounts' sum
 		if ledger := m.saved.Ledgers[terms.Currency]; flawed && m.saved.funded(address, terms.Currency) && (m.Replace || m.live.Ledgers[terms.Currency] == nil) {
@@ -104,9 +104,7 @@ func (m Import) suspendDifferences(lines map[string]int) {
 			continue
 		}
 		for kind, number := range map[txn.RecordKind]int64{txn.RecordFunds: ledger[Suspense].Balance() - sum, txn.RecordLimit: 0} {
-			key := recordKey(kind, Suspense, currency)
-			m.saved.add(key, ringcohort.Result{Found: true, Kind: ringcohort.KindCounter, Number: number})
-			lines[key] = -1
+			m.saved.add(recordKey(kind, Suspense, currency), ringcohort.Result{Found: true, Kind: ringcohort.KindCounter, Number: number})
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
@@ -169,8 +170,9 @@ func TestASpoolIsSortedAsAMapIs(t *testing.T) {
 		file, err := os.CreateTemp(t.TempDir(), "")
 		require.NoError(t, err)
 		defer file.Close()
-		s, err := openSpool(file, &ringcohort.App{})
+		s, err := openSpool(file, &ringcohort.App{}, snapshot.Locator(nil))
 		require.NoError(t, err)
+		defer s.held.close()
 		lines := map[string]string{}
 		for range 100 {
 			var rows []byte
@@ -184,7 +186,7 @@ func TestASpoolIsSortedAsAMapIs(t *testing.T) {
 			s.held.drop(gone)
 			delete(lines, gone)
 		}
-		all, err := s.sort(runBytes)
+		all, err := s.sort(runBytes, 7, func(int) {})
 		require.NoError(t, err)
 		keys := slices.Sorted(maps.Keys(lines))
 		require.NoError(t, all.eachLine(func(line []byte) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -21,32 +22,54 @@ type pass struct {
 	// unread are the changed keys that a page does not bring whole: lists.
 	unread            []unreadKey
 	changed, counters fewKeys
-	done              int
+	// reading lets one page at a time wait for the unread.
+	reading sync.Mutex
 }
+
+// unreadError hides a failed get from the scan, which would blame its page's arc.
+type unreadError struct{ error }
 
 type unreadKey struct {
 	key          string
 	bytes, items int64
 }
 
-// fewKeys keeps the first keys, by name, that one transaction can read.
+// fewKeys keeps the first keys, by name.
 type fewKeys []string
 
-func (f *fewKeys) add(key string) {
-	if at, found := slices.BinarySearch(*f, key); !found && at < ringcohort.MaxTxnKeys {
-		*f = slices.Insert((*f)[:min(len(*f), ringcohort.MaxTxnKeys-1)], at, key)
+// add gives how many keys it has had to leave out.
+func (f *fewKeys) add(key string, most int) (left int) {
+	at, found := slices.BinarySearch(*f, key)
+	if !found && len(*f) == most {
+		left = 1
 	}
+	if !found && at < most {
+		*f = slices.Insert((*f)[:len(*f)-left], at, key)
+	}
+	return left
 }
+
+// unreadAtOnce bounds the keys that wait to be read whole.
+const unreadAtOnce = 4096
 
 // catchUp scans, and takes anew every key outside cut whose version is not the one in the spool.
 func (x *exporter) catchUp(ctx context.Context, from snapshot.Reader, cut []string) (p *pass, err error) {
 	p = &pass{exporter: x, cut: map[string]bool{}}
+	x.Phases.begin([]string{"read", "read again"}[min(x.spool.held.pass, 1)])
 	x.spool.held.pass++
+	c := x.spool.held.cursor()
 	for _, key := range cut {
 		p.cut[key] = true
-		x.spool.held.see(key)
+		x.spool.held.see(c, key)
 	}
-	if x.last, err = scan(ctx, from, x.passOver, p.takePage); err != nil {
+	if err := c.close(); err != nil {
+		return nil, err
+	}
+	take := func(entries []ringcohort.Entry) error { return p.takePage(ctx, from, entries) }
+	if x.last, err = scan(ctx, from, x.passOver, x.Progress, take); err != nil {
+		if unread, ok := errors.AsType[unreadError](err); ok {
+			err = unread.error
+		}
 		return nil, err
 	}
 	if len(x.last.erasures) == 0 {
@@ -55,16 +78,19 @@ func (x *exporter) catchUp(ctx context.Context, from snapshot.Reader, cut []stri
 	if err := p.dropUnseen(); err != nil {
 		return nil, err
 	}
-	return p, p.readRest(ctx, from)
+	return p, p.readRest(ctx, from, 0)
 }
 
-func (p *pass) takePage(entries []ringcohort.Entry) error {
+func (p *pass) takePage(ctx context.Context, from snapshot.Reader, entries []ringcohort.Entry) error {
+	if err := p.readRest(ctx, from, unreadAtOnce); err != nil {
+		return unreadError{err}
+	}
 	p.mu.Lock()
-	entries = slices.DeleteFunc(entries, func(entry ringcohort.Entry) bool { return !p.note(&entry) })
-	p.Progress(p.done, 0)
+	c := p.spool.held.cursor()
+	entries = slices.DeleteFunc(entries, func(entry ringcohort.Entry) bool { return !p.note(c, &entry) })
 	p.mu.Unlock()
 	rows, err := p.spool.rowsOf(entries)
-	if err != nil {
+	if err = cmp.Or(c.close(), err); err != nil {
 		return err
 	}
 	p.mu.Lock()
@@ -73,17 +99,16 @@ func (p *pass) takePage(entries []ringcohort.Entry) error {
 }
 
 // note reports whether an entry belongs in the spool as it is.
-func (p *pass) note(entry *ringcohort.Entry) bool {
+func (p *pass) note(c cursor, entry *ringcohort.Entry) bool {
 	if entry.Kind == ringcohort.KindCounter {
-		p.counters.add(entry.Key)
+		p.counters.add(entry.Key, ringcohort.MaxTxnKeys)
 	}
-	changed := p.spool.held.see(entry.Key) != entry.Version && !p.cut[entry.Key] && p.skipped[entry.Key] == nil
+	changed := p.spool.held.see(c, entry.Key) != entry.Version && !p.cut[entry.Key] && p.skipped[entry.Key] == nil
 	if changed {
-		p.changed.add(entry.Key)
+		p.changed.add(entry.Key, ringcohort.MaxTxnKeys)
 		delete(p.spoilt, entry.Key)
 	}
 	if !changed || !entry.More {
-		p.done++
 		return changed
 	}
 	unread := unreadKey{key: entry.Key, bytes: int64(len(entry.Value))}
@@ -95,41 +120,50 @@ func (p *pass) note(entry *ringcohort.Entry) bool {
 }
 
 // dropUnseen looks the names up in the spool.
-func (p *pass) dropUnseen() (err error) {
-	if dropped := p.spool.held.dropUnseen(); len(dropped) > 0 {
-		_, err = p.spool.eachRead(func(r row, _ int64) error {
-			if key := string(r.key); dropped[idOf(key)] {
-				p.changed.add(key)
-				delete(p.spoilt, key)
-			}
-			return nil
-		})
+func (p *pass) dropUnseen() error {
+	held := &p.spool.held
+	if dropped, err := held.dropUnseen(); !dropped || err != nil {
+		return err
 	}
-	return err
+	c := held.cursor()
+	_, err := p.spool.eachRead(func(r row, _ int64) error {
+		if key := string(r.key); held.look(c, key) == (indexed{seen: held.pass}) {
+			p.changed.add(key, ringcohort.MaxTxnKeys)
+			delete(p.spoilt, key)
+		}
+		return nil
+	})
+	return cmp.Or(c.close(), err)
 }
 
-func (p *pass) readRest(ctx context.Context, from snapshot.Reader) error {
-	slices.SortFunc(p.unread, func(a, b unreadKey) int { return strings.Compare(a.key, b.key) }) // like names have like sizes
-	total := p.done + len(p.unread)
+// readRest reads the unread keys, if there are at least so many. They stay unread if that fails.
+func (p *pass) readRest(ctx context.Context, from snapshot.Reader, least int) error {
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	p.mu.Lock()
+	var all []unreadKey
+	if len(p.unread) >= least {
+		all = slices.Clone(p.unread)
+	}
+	p.mu.Unlock()
+	slices.SortFunc(all, func(a, b unreadKey) int { return strings.Compare(a.key, b.key) }) // like names have like sizes
 	group, ctx := newFlight(ctx)
-	for _, unread := range p.unread {
-		if ctx.Err() != nil {
-			break
-		}
-		group.start(ctx, p.likelyBytes(unread), func() error {
-			r, err := from.Get(ctx, unread.key)
+	for i := 0; i < len(all) && ctx.Err() == nil; i++ {
+		group.start(ctx, p.likelyBytes(all[i]), func() error {
+			r, err := from.Get(ctx, all[i].key)
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			if err := p.keep(unread.key, r, err); err != nil {
-				return err
-			}
-			p.done++
-			p.Progress(p.done, total)
-			return nil
+			return p.keep(all[i].key, r, err)
 		})
 	}
 	stopped := interrupted(ctx)
-	return cmp.Or(group.Wait(), stopped)
+	if err := cmp.Or(group.Wait(), stopped); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unread = slices.Delete(p.unread, 0, len(all))
+	return nil
 }
 
 // likelyBytes guesses for a list, since a scan gives only its length.

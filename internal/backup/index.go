@@ -1,65 +1,78 @@
 package backup
 
-import (
-	"encoding/binary"
-	"hash/maphash"
-	"maps"
-)
+import "encoding/binary"
 
-// index has the version of each key that a spool holds. It keeps no names, and so takes at most 50 bytes for a key of any size.
+// index has the version of each key that a spool holds. It keeps no names.
 type index struct {
-	entries map[keyID]indexed
+	*table
 	// pass counts scans. Each one ends by dropping the keys that it did not see, so it may wrap round.
 	pass uint8
+	// dropped is whether it has ever lost a key.
+	dropped bool
 }
 
-// keyID is a keyed hash. Two of a billion keys share one in fewer than one export of 10^11.
-type keyID [12]byte
-
+// indexed is a row. One that is not held has been dropped in that pass.
 type indexed struct {
-	version [8]byte
+	version uint64
 	seen    uint8
+	held    bool
 }
 
-var idSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+func indexedOf(value []byte) indexed {
+	if len(value) == 0 {
+		return indexed{}
+	}
+	version, _ := binary.Uvarint(value[1:])
+	return indexed{version, value[0], len(value) > 1}
+}
 
-func idOf(key string) (id keyID) {
-	binary.LittleEndian.PutUint64(id[:], maphash.String(idSeeds[0], key))
-	binary.LittleEndian.PutUint32(id[8:], uint32(maphash.String(idSeeds[1], key)))
-	return id
+func (x *index) store(s slot, row indexed) {
+	value := append(make([]byte, 0, 1+binary.MaxVarintLen64), row.seen)
+	if x.dropped = x.dropped || !row.held; row.held {
+		value = binary.AppendUvarint(value, row.version)
+	}
+	x.table.set(s[:], value)
 }
 
 func (x *index) set(key string, version uint64) {
-	entry := indexed{seen: x.pass}
-	binary.LittleEndian.PutUint64(entry.version[:], version)
-	x.entries[idOf(key)] = entry
+	x.store(x.slotOf(key), indexed{version, x.pass, true})
 }
 
-func (x *index) drop(key string) { delete(x.entries, idOf(key)) }
+// drop is of a key that the caller knows of, so dropUnseen does not tell of it.
+func (x *index) drop(key string) { x.store(x.slotOf(key), indexed{seen: x.pass - 1}) }
 
-func (x *index) has(key string) bool {
-	_, ok := x.entries[idOf(key)]
-	return ok
-}
+// look is quick for keys in the ring's order.
+func (x *index) look(c cursor, key string) indexed { return indexedOf(c.seek(x.slotOf(key))) }
 
 // see spares a key from the end of this pass, and gives its version, or 0.
-func (x *index) see(key string) uint64 {
-	id := idOf(key)
-	entry, ok := x.entries[id]
-	if entry.seen = x.pass; ok {
-		x.entries[id] = entry
+func (x *index) see(c cursor, key string) uint64 {
+	s := x.slotOf(key)
+	row := indexedOf(c.seek(s))
+	if row.seen = x.pass; row.held {
+		x.store(s, row)
 	}
-	return binary.LittleEndian.Uint64(entry.version[:])
+	return row.version
 }
 
-// dropUnseen ends a pass.
-func (x *index) dropUnseen() (dropped map[keyID]bool) {
-	dropped = map[keyID]bool{}
-	maps.DeleteFunc(x.entries, func(id keyID, entry indexed) bool {
-		if entry.seen != x.pass {
-			dropped[id] = true
+// count gives how many keys it holds.
+func (x *index) count() (keys int, err error) {
+	c := x.cursor()
+	for more := c.First(); more; more = c.Next() {
+		if indexedOf(c.Value()).held {
+			keys++
 		}
-		return entry.seen != x.pass
-	})
-	return dropped
+	}
+	return keys, c.close()
+}
+
+// dropUnseen ends a pass, and reports whether it has dropped any key.
+func (x *index) dropUnseen() (dropped bool, err error) {
+	c := x.cursor()
+	for more := c.First(); more; more = c.Next() {
+		if row := indexedOf(c.Value()); row.held && row.seen != x.pass {
+			x.store(slot(c.Key()), indexed{seen: x.pass})
+			dropped = true
+		}
+	}
+	return dropped, c.close()
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lanternfield/ringcohort"
 )
 
 // tripwire hands text over in short pieces, and plants a line's end in each once the next is asked for.
@@ -50,7 +48,7 @@ func TestOneLongListTakesNoMoreCopyingThanManyKeys(t *testing.T) {
 	allocated := func(file string) uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := eachRecord(t.Context(), strings.NewReader(file), func(int, string, ringcohort.Result) error { return nil })
+		_, err := eachRecord(t.Context(), strings.NewReader(file), func(*entry) error { return nil })
 		require.NoError(t, err)
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc

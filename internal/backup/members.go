@@ -36,6 +36,14 @@ func newRecords() *records {
 	}
 }
 
+func (r *records) clone() *records {
+	c := &records{members.Backup{Entries: maps.Clone(r.Entries), Groups: maps.Clone(r.Groups), Ledgers: map[string]members.Ledger{}}, maps.Clone(r.all), maps.Clone(r.groups)}
+	for currency, ledger := range r.Ledgers {
+		c.Ledgers[currency] = maps.Clone(ledger)
+	}
+	return c
+}
+
 func recordKey(kind txn.RecordKind, account wire.ShortID, currency string) string {
 	return client.Record{Kind: kind, Of: client.AccountGroup(account, currency)}.Key()
 }
@@ -112,7 +120,7 @@ func (m Import) checkForm(key string, want ringcohort.Result) error {
 func scanRecords(ctx context.Context, c Client) (*records, error) {
 	var mu sync.Mutex
 	found := newRecords()
-	_, err := scan(ctx, present{c}, noGaps, func(entries []ringcohort.Entry) error {
+	_, err := scan(ctx, present{c}, noGaps, nil, func(entries []ringcohort.Entry) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range entries {

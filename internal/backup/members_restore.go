@@ -18,6 +18,12 @@ func (m Import) isManaged(key string) bool {
 	return m.owner != nil && slices.Contains([]txn.RecordKind{txn.RecordMember, txn.RecordFunds, txn.RecordLimit}, record.Kind)
 }
 
+// isUnlisted reports whether a key is a record that the app should have, though the file has no line for it.
+func (m Import) isUnlisted(key string) bool {
+	record, _ := client.ParseRecord(key)
+	return m.saved.all[key].Found || m.Replace && record.Kind == txn.RecordMember && m.live.all[key].Found // they stay on the roster
+}
+
 // defund takes all of the app's accounts away, and counts their counters that the file lacks.
 func (m Import) defund(ctx context.Context) (others int, err error) {
 	for key := range m.live.all {

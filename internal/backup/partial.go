@@ -62,7 +62,7 @@ func parseHeading(line []byte) *Partial {
 // IsWhole reports whether a file may be a whole export that has keys.
 func IsWhole(export io.ReadSeeker) bool {
 	hasKeys := false
-	state, err := eachRecord(context.Background(), export, func(int, string, ringcohort.Result) error {
+	state, err := eachRecord(context.Background(), export, func(*entry) error {
 		hasKeys = true
 		return nil
 	})
@@ -71,7 +71,7 @@ func IsWhole(export io.ReadSeeker) bool {
 
 // IsIntact reports whether a file's checksum bears it out.
 func IsIntact(export io.ReadSeeker) bool {
-	state, _ := eachRecord(context.Background(), export, func(int, string, ringcohort.Result) error { return nil })
+	state, _ := eachRecord(context.Background(), export, func(*entry) error { return nil })
 	return state.integrity == intact
 }
 

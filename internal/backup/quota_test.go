@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
@@ -76,28 +75,6 @@ func TestAFileOfTooManySmallKeysReplacesNothing(t *testing.T) {
 	_, err = replace.Run(ctx, strings.NewReader(file.String()))
 	require.ErrorIs(t, err, ringcohort.ErrFull)
 	require.True(t, sample == exportRing(t, db), "it changed the keys, and then failed: %v", err)
-}
-
-// requireExactFootprint compares what an import expects a file to take with what arcs count for an app that holds just that,
-// and so many bytes of kept ids.
-func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string, ids int64) {
-	size, saved := &footprint{app: members.Behind(db), groups: map[string]int64{}}, newRecords()
-	_, err := eachRecord(t.Context(), strings.NewReader(file), func(_ int, key string, want ringcohort.Result) error {
-		size.add(key, want)
-		saved.add(key, want)
-		return nil
-	})
-	require.NoError(t, err)
-	require.EventuallyWithT(t, func(c *assert.CollectT) { // an arc counts a write across arcs once it has applied it
-		size := *size
-		require.NoError(c, size.addUnlisted(t.Context(), db, saved, saved))
-		usage, err := db.Usage(t.Context())
-		require.NoError(c, err)
-		require.EqualValues(c, size.total+ids, usage.UsedBytes)
-		lasting, err := size.lastingBytes(t.Context(), db, size.total+7)
-		require.NoError(c, err)
-		require.EqualValues(c, 7, lasting)
-	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing(t *testing.T) {

@@ -15,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
+	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
 // meddled is a client whose writes go through a function.
@@ -124,11 +126,13 @@ func TestAKilledRestoresLateFundsMakeNoMoney(t *testing.T) {
 			_, _ = b.Pay(t.Context(), "m1", 7, "hours", ringcohort.From("m0")) // it fails while an account is gone
 		}
 		return nil
-	}}}.Run(t.Context(), &onceChecked{ReadSeeker: strings.NewReader(saved), act: func() {
+	}}, Phases: onceChecked(func() {
 		_, err := b.backups.Do(t.Context(), late)
+		require.ErrorContains(t, err, txn.TakenOver)
+		_, err = b.backups.Do(t.Context(), client.AsRun(late, 0)) // as if it had had its votes before
 		require.NoError(t, err)
 		b.pay(t, 0, 1, 5)
-	}})
+	})}.Run(t.Context(), strings.NewReader(saved))
 	require.NoError(t, err)
 	require.Equal(t, saved, b.text(t))
 }
@@ -169,7 +173,7 @@ func TestARestoreUndoesNothingThatIsTakenAwayWhileItRuns(t *testing.T) {
 	b, ctx := newTimeBank(t, 3), t.Context()
 	require.NoError(t, b.Grant(ctx, "m1", ringcohort.Grant{Group: "board", Right: "read"}))
 	removed, leaving := b.phone(t, "m0"), b.phone(t, "m1")
-	_, err := Import{Client: b.backups, Replace: true, Progress: quiet}.Run(ctx, &onceChecked{ReadSeeker: b.export(t, ""), act: func() {
+	_, err := Import{Client: b.backups, Replace: true, Progress: quiet, Phases: onceChecked(func() {
 		require.NoError(t, b.RemoveMember(ctx, "m0", ""))
 		require.NoError(t, b.OpenAccount(ctx, "m2", ringcohort.Account{Currency: "hours", CreditLimit: 2}))
 		// This removal stops once the grant has gone, while the roster still lists it.
@@ -181,7 +185,7 @@ func TestARestoreUndoesNothingThatIsTakenAwayWhileItRuns(t *testing.T) {
 			return nil
 		}}.Do
 		require.ErrorIs(t, cut.Remove(ctx, "m1", "board"), ringcohort.ErrOutcomeUnknown)
-	}})
+	})}.Run(ctx, b.export(t, ""))
 	require.NoError(t, err)
 	_, err = removed.Pay(ctx, b.addresses[1], 1, "hours")
 	assert.ErrorIs(t, err, ringcohort.ErrDenied)

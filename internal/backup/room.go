@@ -36,9 +36,7 @@ func (p patient) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, er
 		if p.waiting != nil {
 			p.waiting()
 		}
-		select {
-		case <-time.After(roomPoll):
-		case <-ctx.Done():
+		if !pause(ctx, roomPoll) {
 			return reply, err
 		}
 	}

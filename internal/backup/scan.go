@@ -36,6 +36,10 @@ type scanner struct {
 
 	mu    sync.Mutex
 	parts map[ring.Position]scanned
+	// keys have been found in so large a share of the ring.
+	keys     int
+	share    float64
+	progress Progress
 }
 
 // gaps gives the arc to pass over at the start of a span, if there is one. failed is whether it has just given no page.
@@ -43,9 +47,9 @@ type gaps func(ctx context.Context, span ring.Arc, failed bool) (ring.Arc, bool)
 
 func noGaps(context.Context, ring.Arc, bool) (ring.Arc, bool) { return ring.Arc{}, false }
 
-// scan calls visit with each page's keys, from several goroutines.
-func scan(ctx context.Context, from snapshot.Reader, gaps gaps, visit func([]ringcohort.Entry) error) (all scanned, err error) {
-	s := &scanner{from: from, gaps: gaps, visit: visit, parts: map[ring.Position]scanned{}}
+// scan calls visit with each page's keys, from several goroutines. progress may be nil, and is told a likely total.
+func scan(ctx context.Context, from snapshot.Reader, gaps gaps, progress Progress, visit func([]ringcohort.Entry) error) (all scanned, err error) {
+	s := &scanner{from: from, gaps: gaps, visit: visit, progress: progress, parts: map[ring.Position]scanned{}}
 	s.flight, ctx = newFlight(ctx)
 	s.flight.Go(func() error { return s.cover(ctx, ring.Arc{}, pace{keys: 1}) })
 	err = s.flight.Wait()
@@ -61,6 +65,7 @@ func (s *scanner) cover(ctx context.Context, span ring.Arc, p pace) error {
 	narrow := func(to ring.Arc) {
 		for span.Depth < to.Depth {
 			halves, begin := span.Halves(), p
+			s.flight.widen()
 			s.flight.Go(func() error { return s.cover(ctx, halves[1], begin) })
 			span = halves[0]
 		}
@@ -88,16 +93,35 @@ func (s *scanner) cover(ctx context.Context, span ring.Arc, p pace) error {
 		} else if err != nil {
 			return err
 		}
+		began := client.ScannedTo(cursor)
 		cursor, p = page.Next, p.after(page)
 		found.unreadable, found.erasures = append(found.unreadable, page.Unreadable...), slices.Compact(append(found.erasures, page.Erasures))
 		if first {
 			narrow(client.ArcOf(page))
+		}
+		if client.ScansWithin(cursor, span) {
+			s.advance(len(page.Entries), client.ScannedTo(cursor)-began)
+		} else {
+			s.advance(len(page.Entries), span.Last()-began)
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parts[span.Start] = found
 	return nil
+}
+
+func (s *scanner) advance(keys int, width ring.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keys, s.share = s.keys+keys, s.share+float64(width)/(1<<64)
+	total := 0
+	if s.share > 0 && s.keys >= txn.MaxPage {
+		total = max(int(min(float64(s.keys)/s.share, 1<<30)), s.keys)
+	}
+	if s.progress != nil {
+		s.progress(s.keys, total)
+	}
 }
 
 // pace is how many keys to ask for, and how large each is likely to be.

@@ -12,6 +12,8 @@ const (
 	runBytes = 4 << 20
 	// A merge holds one frame of each run. A line that is longer than one stays where it was first written.
 	runFrameBytes = 16 << 10
+	// Over runsAtOnce are first merged into fewer, which takes 4 GiB of lines.
+	runsAtOnce = 1024
 )
 
 // sorted is a spool that takes no more reads.
@@ -19,14 +21,17 @@ type sorted struct {
 	*spool
 	// bounds has where each run begins, and where the last ends.
 	bounds []int64
+	// frame has the rows of a run that have yet to be written.
+	frame []byte
 }
 
-func (s *spool) sort(runBytes int) (*sorted, error) {
-	all := &sorted{s, []int64{s.size}}
+func (s *spool) sort(runBytes, runsAtOnce int, progress func(rows int)) (*sorted, error) {
+	all, c := &sorted{spool: s, bounds: []int64{s.size}}, s.held.cursor()
 	var rows []byte
 	var starts []int
+	done := 0
 	_, err := s.eachRead(func(r row, frame int64) (err error) {
-		if !s.held.has(string(r.key)) {
+		if s.held.dropped && !s.held.look(c, string(r.key)).held {
 			return nil
 		}
 		if r.number = 0; len(r.line) > runFrameBytes {
@@ -34,14 +39,20 @@ func (s *spool) sort(runBytes int) (*sorted, error) {
 		}
 		if starts, rows = append(starts, len(rows)), r.appendTo(rows); len(rows) >= runBytes {
 			err = all.addRun(rows, starts)
-			rows, starts = rows[:0], starts[:0]
+			rows, starts, done = rows[:0], starts[:0], done+len(starts)
+			progress(done)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	err = cmp.Or(c.close(), err, all.addRun(rows, starts))
+	for err == nil && len(all.bounds) > 1+runsAtOnce {
+		bounds := all.bounds
+		all.bounds = []int64{s.size}
+		for ; len(bounds) > 1 && err == nil; bounds = bounds[min(runsAtOnce, len(bounds)-1):] {
+			err = cmp.Or(all.merge(bounds[:min(1+runsAtOnce, len(bounds))], all.addRow), all.endRun())
+		}
 	}
-	return all, all.addRun(rows, starts)
+	return all, err
 }
 
 // addRun puts a key's later rows first.
@@ -51,18 +62,33 @@ func (s *sorted) addRun(rows []byte, starts []int) error {
 		keyB, _ := cutField(rows[b:])
 		return cmp.Or(bytes.Compare(keyA, keyB), b-a)
 	})
-	var frame []byte
-	for i, start := range starts {
+	for _, start := range starts {
 		r, _ := cutRow(rows[start:])
-		if frame = r.appendTo(frame); len(frame) >= runFrameBytes || i == len(starts)-1 {
-			if err := s.appendFrame(frame, ofRun); err != nil {
-				return err
-			}
-			frame = frame[:0]
+		if err := s.addRow(r); err != nil {
+			return err
 		}
 	}
+	return s.endRun()
+}
+
+func (s *sorted) addRow(r row) error {
+	if s.frame = r.appendTo(s.frame); len(s.frame) < runFrameBytes {
+		return nil
+	}
+	return s.endFrame()
+}
+
+func (s *sorted) endFrame() (err error) {
+	if len(s.frame) > 0 {
+		err, s.frame = s.appendFrame(s.frame, ofRun), s.frame[:0]
+	}
+	return err
+}
+
+func (s *sorted) endRun() error {
+	err := s.endFrame()
 	s.bounds = append(s.bounds, s.size)
-	return nil
+	return err
 }
 
 // run is what is left of one during a merge.
@@ -73,10 +99,21 @@ type run struct {
 }
 
 // eachLine visits each key's last line, without its end, in the order of the keys.
-func (s *sorted) eachLine(visit func(line []byte)) (err error) {
+func (s *sorted) eachLine(visit func(line []byte)) error {
+	return s.merge(s.bounds, func(r row) error {
+		line, err := s.lineOf(r)
+		if err == nil {
+			visit(line)
+		}
+		return err
+	})
+}
+
+// merge visits each key's last row in some runs.
+func (s *sorted) merge(bounds []int64, visit func(row) error) (err error) {
 	var queue []*run
-	for i, end := range s.bounds[1:] {
-		if queue, err = s.enqueue(queue, &run{next: s.bounds[i], end: end}); err != nil {
+	for i, end := range bounds[1:] {
+		if queue, err = s.enqueue(queue, &run{next: bounds[i], end: end}); err != nil {
 			return err
 		}
 	}
@@ -84,11 +121,9 @@ func (s *sorted) eachLine(visit func(line []byte)) (err error) {
 	for len(queue) > 0 && err == nil {
 		least := queue[len(queue)-1]
 		if !bytes.Equal(least.first.key, previous) {
-			line, err := s.lineOf(least.first)
-			if err != nil {
+			if err := visit(least.first); err != nil {
 				return err
 			}
-			visit(line)
 		}
 		previous = least.first.key
 		queue, err = s.enqueue(queue[:len(queue)-1], least)

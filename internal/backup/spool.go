@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -95,7 +96,7 @@ func (s *spool) rowsOf(entries []ringcohort.Entry) (rows []byte, err error) {
 }
 
 // openSpool takes over what file holds, if it came from the same app.
-func openSpool(file *os.File, app *ringcohort.App) (*spool, error) {
+func openSpool(file *os.File, app *ringcohort.App, locate func(string) ring.Position) (*spool, error) {
 	heading := func(format int) string { return fmt.Sprintf(spoolHeading, format, app.Grant.Card.App[:], app.Ring[:]) }
 	first, _ := bufio.NewReader(file).ReadSlice('\n')
 	if !slices.Contains([]string{"", heading(1), heading(2), heading(3), heading(spoolFormat)}, string(first)) {
@@ -106,17 +107,24 @@ func openSpool(file *os.File, app *ringcohort.App) (*spool, error) {
 		return nil, err
 	}
 	key, _ := hkdf.Key(sha256.New, app.Signing[:], nil, "ringcohort spool 1", chacha20poly1305.KeySize) // fails only for a huge length
-	s := &spool{file: file, hasMembers: app.Members, start: int64(len(heading(spoolFormat))), size: size, held: index{entries: map[keyID]indexed{}}}
+	s := &spool{file: file, hasMembers: app.Members, start: int64(len(heading(spoolFormat))), size: size}
+	if s.held.table, err = newTable(locate); err != nil {
+		return nil, err
+	}
 	s.sealer, _ = chacha20poly1305.NewX(key) // fails only for a wrong size of key
 	// This stops at a frame that a crash has torn, or that is of another format or purpose.
 	s.size, _ = s.eachRead(func(r row, _ int64) error {
 		s.held.set(string(r.key), r.number)
 		return nil
 	})
-	if _, err := file.WriteAt([]byte(heading(spoolFormat)), 0); err != nil {
+	if _, err = file.WriteAt([]byte(heading(spoolFormat)), 0); err == nil {
+		err = file.Truncate(s.size)
+	}
+	if err != nil {
+		s.held.close()
 		return nil, err
 	}
-	return s, file.Truncate(s.size)
+	return s, nil
 }
 
 // eachRead visits the rows in the order of their reading, each with its frame's offset. It returns how far it got.

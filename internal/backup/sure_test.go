@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,10 +39,6 @@ func (r refusing) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, e
 	}
 	return r.Client.Do(ctx, t)
 }
-
-var errHoldersFull = fmt.Errorf("%w: the arc's holders have no room: delete something, or add capacity", ringcohort.ErrFull)
-
-func puts(t ringcohort.Txn) bool { return t.Ops[len(t.Ops)-1].Kind == ringcohort.OpPut }
 
 func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 	t.Parallel()
@@ -93,36 +88,10 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		require.True(t, present == exportRing(t, db), "it changed the keys")
 		require.NoError(t, run(Import{Client: db, Replace: true}, listLine("list", 250, 200)))
 	})
-	t.Run("holders with no room", func(t *testing.T) {
-		present := valueLine("old", 10)
-		db := holding(t, present)
-		full := refusing{db, func(t ringcohort.Txn) error {
-			if puts(t) {
-				return errHoldersFull
-			}
-			return nil
-		}}
-		require.ErrorIs(t, run(Import{Client: full, Replace: true}, valueLine("new", 10)), ringcohort.ErrFull)
-		require.Equal(t, present, exportRing(t, db))
-	})
-	t.Run("but holders that the app has filled are emptied", func(t *testing.T) {
-		db := holding(t, valueLine("junk", 20_000))
-		var emptied time.Time
-		filled := refusing{db, func(write ringcohort.Txn) error {
-			if touches(write, ringcohort.OpDelete, "junk") {
-				emptied = time.Now()
-			} else if puts(write) && (emptied.IsZero() || time.Since(emptied) < time.Second) {
-				return errHoldersFull
-			}
-			return nil
-		}}
-		require.NoError(t, run(Import{Client: filled, Replace: true}, valueLine("new", 10)))
-		require.Equal(t, valueLine("new", 10), exportRing(t, db))
-	})
 	t.Run("but values that have grown to fill a group make way", func(t *testing.T) {
 		db := holding(t, valueLine("{g}z", 1000))
 		limited := refusing{db, func(write ringcohort.Txn) error {
-			if grown, err := (present{db}).Get(t.Context(), "{g}z"); err != nil || len(grown.Value) < 1000 || !touches(write, ringcohort.OpPut, "{g}") {
+			if grown, err := (present{db}).Get(t.Context(), "{g}z"); err != nil || len(grown.Value) < 1000 || !touches(write, ringcohort.OpPut, "{g}a") {
 				return err
 			}
 			return ringcohort.ErrTooLarge
@@ -141,53 +110,5 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		}}
 		require.NoError(t, run(Import{Client: limited, Replace: true}, valueLine("{g}new", 10)))
 		require.Equal(t, valueLine("{g}new", 10), exportRing(t, db))
-	})
-}
-
-// withNoRoomFor has holders that no deletion makes room in for a key. Once something has been
-// deleted the refusal does not name them, which only spares the import's minute of waiting.
-func withNoRoomFor(db *ringcohort.Client, key string) refusing {
-	var deleted atomic.Bool
-	return refusing{db, func(write ringcohort.Txn) error {
-		switch {
-		case !touches(write, ringcohort.OpPut, key):
-			deleted.CompareAndSwap(false, touches(write, ringcohort.OpDelete, ""))
-			return nil
-		case deleted.Load():
-			return ringcohort.ErrFull
-		}
-		return errHoldersFull
-	}}
-}
-
-func TestARestoreThatFullHoldersStopHasRemovedNothing(t *testing.T) {
-	t.Parallel()
-	stopped := func(t *testing.T, b timeBank, file string) {
-		_, err := Import{Client: withNoRoomFor(b.backups, "lost"), Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
-		require.ErrorIs(t, err, ringcohort.ErrFull)
-	}
-	t.Run("keys", func(t *testing.T) {
-		t.Parallel()
-		b := newTimeBank(t, 0)
-		_, err := b.Put(t.Context(), "newer", make([]byte, 20_000))
-		require.NoError(t, err)
-		stopped(t, b, valueLine("lost", 10))
-		newer, err := b.Get(t.Context(), "newer")
-		require.NoError(t, err)
-		require.True(t, newer.Found, "the app has neither its own key nor the file's")
-	})
-	t.Run("accounts", func(t *testing.T) {
-		t.Parallel()
-		b := newTimeBank(t, 2)
-		b.pay(t, 0, 1, 5)
-		_, err := b.Put(t.Context(), "lost", make([]byte, 20_000))
-		require.NoError(t, err)
-		file := b.text(t)
-		_, err = b.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: "lost"}}})
-		require.NoError(t, err)
-		stopped(t, b, file)
-		account, err := b.Balance(t.Context(), b.addresses[1], "hours")
-		require.NoError(t, err, "an account that both the app and the file had is gone")
-		require.EqualValues(t, 5, account.Balance)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
@@ -50,38 +49,15 @@ func (k keyByKey) Get(ctx context.Context, key string) (ringcohort.Result, error
 	return ringcohort.Result{}, txnjson.Errorf("unavailable", "the list %q kept being edited between its pages: pause its writers, or export without --live", key)
 }
 
-// survey is a scan that is compared with a file.
-type survey struct {
-	scanned
-	// others has the versions of the keys that the file lacks, and listed the line of each that it has.
-	others map[string]uint64
-	listed map[int]bool
-	// lengths has each list's items.
-	lengths map[string]int64
-}
-
-func takeSurvey(ctx context.Context, client Client, lines map[string]int) (found survey, err error) {
-	var mu sync.Mutex
-	found = survey{others: map[string]uint64{}, listed: map[int]bool{}, lengths: map[string]int64{}}
-	found.scanned, err = scan(ctx, present{client}, noGaps, func(entries []ringcohort.Entry) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, entry := range entries {
-			if line := lines[entry.Key]; line != 0 {
-				found.listed[line] = true
-			} else {
-				found.others[entry.Key] = entry.Version
-			}
-			if entry.Kind.HasItems() {
-				found.lengths[entry.Key] = entry.Number
-			}
+// compare scans the app, and visits each key with the file's row for it, from several goroutines.
+func (m Import) compare(ctx context.Context, visit func(have *ringcohort.Entry, row staged) error) (scanned, error) {
+	return scan(ctx, present{m.Client}, noGaps, m.Progress, func(entries []ringcohort.Entry) error {
+		rows, err := m.file.find(entries)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = visit(&entries[i], rows[i])
 		}
-		return nil
+		return err
 	})
-	if err != nil {
-		return survey{}, err
-	}
-	return found, nil
 }
 
 // erasedNothing reports whether no key was deleted from the start of one scan to the end of a

@@ -5,134 +5,127 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 )
 
 // writer is one pass of an import over its file.
 type writer struct {
 	Import
-	flight   flight
-	total    int
+	batcher
+	// settled are the records of members that are not written as other keys are.
+	settled map[string]fate
+	// makeRoom takes only keys that exist, and passes over any that does not fit: what the later lines shrink may be what an earlier one needs.
 	makeRoom bool
-	// window has the small entries that wait to be sorted into batches.
-	window []*entry
-	weight int64
 
-	mu    sync.Mutex
-	fates map[string]fate
-	// unsettled are the entries of batches that failed.
-	unsettled []*entry
-	// full cancels no other write, which could then land during the next pass.
-	full error
+	mu      sync.Mutex
+	report  *Imported
+	done    int
+	refusal error
 }
 
-// writeAll restores the keys that have no fate yet. To make room, it takes only those that exist, and passes
-// over any that does not fit: what the later lines shrink may be what an earlier one needs.
-func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, fates map[string]fate, makeRoom bool) error {
-	w := &writer{Import: m, total: total, makeRoom: makeRoom, fates: fates}
-	w.flight, ctx = newFlight(ctx)
-	_, err := eachRecord(ctx, file, func(line int, key string, want ringcohort.Result) error {
-		w.take(ctx, &entry{line, key, want})
-		return w.stopped(ctx)
-	})
-	if err == nil {
-		w.startWindow(ctx)
-		w.flight.drain(ctx)
-		w.startUnsettled(ctx)
-		err = w.stopped(ctx)
+// writeAll restores the file's keys. If one finds no room, those that the app has are replaced first, since that may make some.
+func (m Import) writeAll(ctx context.Context, settled map[string]fate, report *Imported) (err error) {
+	pass := func(makeRoom bool) error {
+		w := &writer{Import: m, settled: settled, makeRoom: makeRoom, report: report}
+		w.batcher = batcher{stage: m.file, arcs: m.arcs, together: w.writeBatch, alone: w.writeOne}
+		report.Unchanged, report.Kept, report.MoreKept = -report.Written, nil, 0 // it meets again what earlier passes wrote
+		err := w.run(ctx)
+		report.Unchanged = max(report.Unchanged, 0)
+		return cmp.Or(err, w.refusal)
 	}
-	failed := w.flight.Wait()
-	return cmp.Or(failed, w.full, err)
+	if err = pass(false); lacksRoom(err) && (m.Overwrite || m.Replace) {
+		if err = pass(true); err == nil {
+			err = pass(false)
+		}
+	}
+	return err
 }
 
-func (w *writer) stopped(ctx context.Context) error {
+// lacksRoom includes a group that is too large.
+func lacksRoom(err error) bool {
+	return errors.Is(err, ringcohort.ErrFull) || errors.Is(err, ringcohort.ErrTooLarge)
+}
+
+// load leaves out the settled.
+func (w *writer) load(rows ...staged) (entries []*entry, err error) {
+	for _, row := range rows {
+		e, err := w.file.entry(row)
+		if err != nil {
+			return nil, err
+		}
+		if _, settled := w.settled[e.key]; !settled {
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
+func (w *writer) writeOne(ctx context.Context, row staged) error {
+	entries, err := w.load(row)
+	if len(entries) == 0 {
+		return err
+	}
+	var outcome fate
+	err = untilStill(entries[0].key, func() (err error) {
+		outcome, err = w.restore(ctx, entries[0].key, entries[0].want, w.makeRoom)
+		return err
+	})
+	return w.settle(entries, []fate{outcome}, err)
+}
+
+func (w *writer) writeBatch(ctx context.Context, rows []staged) (bool, error) {
+	batch, err := w.load(rows...)
+	if len(batch) == 0 {
+		return true, err
+	}
+	var read, write ringcohort.Txn
+	for _, e := range batch {
+		// A list that is longer than the file's differs from it.
+		read.Ops = append(read.Ops, ringcohort.Op{Kind: ringcohort.OpGet, Key: e.key, Limit: len(e.want.Items) + 1, Mark: true})
+	}
+	reply, err := w.impatient.Do(ctx, read)
+	if err != nil {
+		return false, nil //nolint:nilerr // a key that is unreadable, denied or too large must not stop the others
+	}
+	fates := make([]fate, len(batch))
+	for i, e := range batch {
+		have := reply.Results[i]
+		if have.More && len(have.Items) <= len(e.want.Items) || client.UnreadableItem(have) != nil {
+			return false, nil
+		}
+		var steps [][]ringcohort.Op
+		if fates[i], steps = w.plan(e.key, e.want, have, w.makeRoom); fates[i] == written {
+			write.Checks, write.Ops = append(write.Checks, asRead(e.key, have)), append(write.Ops, steps[0]...)
+		}
+	}
+	applied, err := w.tryBatch(ctx, write)
+	if !applied && err == nil {
+		return false, nil
+	}
+	return true, w.settle(batch, fates, err)
+}
+
+func (w *writer) settle(entries []*entry, fates []fate, err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return cmp.Or(w.full, interrupted(ctx))
-}
-
-func (w *writer) take(ctx context.Context, e *entry) {
-	w.mu.Lock()
-	_, done := w.fates[e.key]
-	w.mu.Unlock()
-	switch {
-	case done:
-	case w.arcs == nil || w.makeRoom || !e.small():
-		w.startAlone(ctx, e)
-	default:
-		if w.window, w.weight = append(w.window, e), w.weight+e.weight(); w.weight >= windowWeight {
-			w.startWindow(ctx)
-		}
-	}
-}
-
-func (w *writer) startWindow(ctx context.Context) {
-	for _, batch := range w.batches(ctx, w.window) {
-		if w.startUnsettled(ctx); w.stopped(ctx) != nil {
-			break
-		}
-		if len(batch) == 1 {
-			w.startAlone(ctx, batch[0])
-			continue
-		}
-		w.throttle.start(ctx, w.flight, batch, func(batch []*entry) error {
-			fates, err := w.restoreBatch(ctx, batch)
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			if err == nil && fates == nil {
-				w.unsettled = append(w.unsettled, batch...)
-			}
-			return w.settle(batch, fates, err)
-		})
-	}
-	w.window, w.weight = nil, 0
-}
-
-func (w *writer) startUnsettled(ctx context.Context) {
-	w.mu.Lock()
-	entries := w.unsettled
-	w.unsettled = nil
-	w.mu.Unlock()
-	for _, e := range entries {
-		if w.stopped(ctx) == nil {
-			w.startAlone(ctx, e)
-		}
-	}
-}
-
-func (w *writer) startAlone(ctx context.Context, e *entry) {
-	w.flight.start(ctx, bytesOf(e.want), func() error {
-		var outcome fate
-		err := untilStill(e.key, func() (err error) {
-			outcome, err = w.restore(ctx, e.key, e.want, w.makeRoom)
-			return err
-		})
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return w.settle([]*entry{e}, []fate{outcome}, err)
-	})
-}
-
-// settle needs the lock.
-func (w *writer) settle(entries []*entry, fates []fate, err error) error {
 	if err != nil {
 		err = fmt.Errorf("stopped at line %d; run the same import again to carry on: %w", entries[0].line, err)
-		if !errors.Is(err, ringcohort.ErrFull) {
+		if !lacksRoom(err) {
 			return err
 		}
 		if !w.makeRoom {
-			w.full = err
+			w.refusal = cmp.Or(w.refusal, err)
+			w.stopped.Store(true)
 		}
 		return nil
 	}
 	for i, fate := range fates {
-		if fate != absent {
-			w.fates[entries[i].key] = fate
-		}
+		w.report.count(entries[i].key, fate)
 	}
-	w.Progress(len(w.fates), w.total)
+	w.done += len(fates)
+	w.Progress(w.done, w.file.count)
 	return nil
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Backups work on many arcs at once. What they need for that is no part of the public API.
@@ -26,13 +28,28 @@ func ScansWithin(next string, arc ring.Arc) bool {
 	return next != "" && from.at <= arc.Last()
 }
 
-// Positions gives where keys lie on the ring.
-func (c *Client) Positions(keys []string, done func([]ring.Position, error)) (cancel func()) {
-	positions := make([]ring.Position, len(keys))
-	for i, key := range keys {
-		positions[i] = c.Position(key)
+// ScannedTo is the position at which a page's Next goes on.
+func ScannedTo(next string) ring.Position {
+	from, _ := parseCursor(next)
+	return from.at
+}
+
+// NewLocator gives a Position for other goroutines. Any of those may call it.
+func (c *Client) NewLocator() func(key string) ring.Position {
+	var mu sync.Mutex
+	keys := newKeyring(c.file)
+	return func(key string) ring.Position {
+		mu.Lock()
+		defer mu.Unlock()
+		return keys.position(key)
 	}
-	return c.host.After(0, func() { done(positions, nil) }).Stop
+}
+
+func (k *keyring) position(key string) ring.Position {
+	if record, ok := ParseRecord(key); ok && k.members != nil {
+		return k.recordName(record).Position(k.app)
+	}
+	return wire.Name{Group: k.group(groupOf(key))}.Position(k.app)
 }
 
 // ArcAt finds the arc that holds a position now.

@@ -115,6 +115,8 @@ type Txn struct {
 	Ops          []Op
 
 	restores, brief, records, inquires bool
+	// run is set by AsRun.
+	run uint64
 	// call is shared by the transactions of one call, or nil. It is empty until the first begins.
 	call *sharedCall
 }

@@ -246,6 +246,8 @@ func (s testSeat) Base() wire.Base {
 
 func (s testSeat) Passing() uint64 { return s.arc.idBytes }
 
+func (s testSeat) Reserved() uint64 { return 0 }
+
 func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, !s.arc.uncounted
 }

@@ -18,6 +18,8 @@ type Seat interface {
 	TakeCensus()
 	// Passing is the bytes of request ids, and of whatever else goes by itself.
 	Passing() uint64
+	// Reserved is the bytes that imports have been promised, or have asked for.
+	Reserved() uint64
 	Coordinator() wire.Key
 	// Recovered is whether the seat has learned, since this peer started, where the arc stands.
 	Recovered() bool

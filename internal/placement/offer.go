@@ -43,6 +43,8 @@ type offer struct {
 	// held is the sizes of the seats, and full is set if together they leave no room.
 	held []room.Stored
 	full bool
+	// promised is held with what imports have reserved, or nil if that is nothing.
+	promised []room.Stored
 	// ceiling hides some of the reach without changing it, so that it is offered again on another link or in another month.
 	ceiling float64
 	// short times this peer's holding more than its budget has room for, and roomyBudget is the
@@ -189,6 +191,7 @@ func (o *offer) review(seats []Seat, pleaded func(ring.Arc) bool) time.Duration 
 		o.storedBytes = o.holdings.StoredBytes()
 	}
 	o.full = o.outOfRoom(bytes, c.budget) || o.diskNearlyFull()
+	o.notePromises(seats)
 	o.reviewRooms()
 	o.shedOutsize(c.budget, pleaded)
 

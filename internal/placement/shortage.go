@@ -72,7 +72,7 @@ func (p *Planner) AllowsFull(seat Seat) bool {
 // reportRoom keeps the coordinator told of whether this voter has room.
 func (a *arcState) reportRoom() {
 	s, now := &a.shortage, a.host.Elapsed()
-	full := a.offer.full || a.offer.outgrown(a.cohort.Arc.Arc)
+	full := a.offer.full || a.offer.outgrown(a.cohort.Arc.Arc) || a.offer.promisedAway(a.cohort.Arc.Arc)
 	switch {
 	case full && (s.claimedTo != a.coordinator || now-s.claimedAt >= claimEvery):
 		s.claimedTo, s.claimedAt = a.coordinator, now

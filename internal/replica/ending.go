@@ -31,6 +31,11 @@ func (r *Replica) halvesAfter(b *blocklog.Block) (sizes [2]uint64, ok bool) {
 	return sizes, ok
 }
 
+// Reserved is the room that the arc's imports hold, beyond its bytes.
+func (r *Replica) Reserved() uint64 {
+	return txn.Reserved(r.log.StateAfter(r.log.Root()), r.cohort.Arc.Arc, wire.TimeOf(r.Host.Now()))
+}
+
 // Passing is the part of the arc's bytes that goes by itself.
 func (r *Replica) Passing() uint64 {
 	return txn.Passing(r.log.StateAfter(r.log.Root()), r.cohort.Arc.Arc)

@@ -19,6 +19,7 @@ type block struct {
 	upkeep      upkeep
 	timeline    timeline
 	closed      closedReads
+	reserved    reservations
 	recount     recount
 	indexBuild  recount
 	results     []wire.Result
@@ -71,6 +72,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openUpkeep()
 	b.openTimeline()
 	b.openClosedReads()
+	b.openReservations()
 	b.openRebuild()
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
@@ -97,6 +99,7 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 
 func (b *block) end() Effect {
 	b.saveChangeLogs()
+	b.saveReservations()
 	b.saveUsages()
 	b.saveSpendings()
 	b.saveUpkeep()

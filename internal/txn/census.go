@@ -76,6 +76,6 @@ func Split(state kv.Reader, arc ring.Arc, tally wire.Tally) (sizes [2]uint64, ok
 	advanceCensus(state, arc, &tally)
 	halves := arc.Halves()
 	ok = bytes.Equal(tally.Census, censusOver) && holdsRequests(state, halves[0]) && holdsRequests(state, halves[1]) &&
-		halvesKeepEra(state, arc)
+		halvesKeepEra(state, arc) && halvesKeepReservations(state, arc)
 	return [2]uint64{tally.Bytes - min(tally.Upper, tally.Bytes), tally.Upper}, ok
 }

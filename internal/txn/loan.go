@@ -183,7 +183,7 @@ func (p *part) shareAfterLoans() int64 {
 // dealsInLoans is false until the arc's counts are exact.
 func (p *part) dealsInLoans() bool {
 	card := p.entry.Signed.Grant.Terms()
-	return card.WholeRing && card.QuotaBytes > 0 && p.recount.over() && !p.Full
+	return card.WholeRing && card.QuotaBytes > 0 && p.recount.over() && (!p.Full || p.reserved.of(p.txn.App) != nil)
 }
 
 // margin is what the transaction may draw beyond what the arc has, in parts and in bytes.
@@ -202,10 +202,10 @@ func (p *part) lendable() int64 {
 	return share - share/keptShare + margin - p.loanCount(p.lentKey(p.txn.App))
 }
 
-// bytesLeft is what the app's keys, pending ones too, leave of its room in the arc.
+// bytesLeft is what the app's keys, pending ones too, and its reservation leave of its room in the arc.
 func (p *part) bytesLeft() int64 {
 	u := p.usageOf(p.txn.App)
-	return p.shareAfterLoans() - u.keyBytes() - u.overhead.Reserved
+	return p.shareAfterLoans() - max(u.keyBytes()+u.overhead.Reserved, p.reserved.claim(p.txn.App)-p.mostReserved(0))
 }
 
 // tellRoom answers AskRoom and AskDebt. What it calls free leaves some of the overdraft for the writes to come,
@@ -300,6 +300,9 @@ func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 	case isLoan(t):
 	case why == quotaUsed && isPin(t):
 		return bytes + roomToPin(&t.Ops[0])
+	case why == quotaUsed && isReserve(t):
+		levels, _ := levelsOf(&t.Ops[0])
+		return neededUpTo(levels.Sum(), refusal)
 	case why == quotaUsed:
 		for i := range t.Ops {
 			if op := &t.Ops[i]; !refusal.Arc.Contains(op.Name.Position(t.App)) {

@@ -92,14 +92,16 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	}
 	u, more := p.usageOf(p.txn.App), growth+int64(overhead)
 	left := quota - u.keyBytes() - growth
+	draws, uncovered := growth > 0 && p.Full && !p.mayUseReserve(u, more), u.pastLevel(u.used(), more)
 	switch {
-	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
+	case draws && u.keyBytes()+max(u.overhead.Reserved, 0)+growth > u.level:
 		return arcFull
 	case growth > 0 && quota > 0 && left < u.overhead.Reserved, forGood && quota > 0 && left < -overdraft:
 		p.needs = growth
 		return quotaUsed
 	case more <= 0:
-	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:
+	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft,
+		p.Full && (growth <= 0 || draws) && uncovered > 0 && u.overhead.Overdraft+uncovered > overdraft:
 		p.Tally.Debt = max(p.Tally.Debt, maxSweepSteps) // some of what it stores may have lapsed
 		if beyond := u.overhead.Bytes + int64(overhead) - overdraft; quota > 0 && beyond > 0 {
 			p.needs = growth + beyond

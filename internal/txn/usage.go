@@ -16,6 +16,8 @@ type usage struct {
 	overhead wire.Overhead
 	pardon   usageRecord
 	forgiven int64
+	// level is what it has reserved.
+	level int64
 }
 
 func (u *usage) forgive(bytes int64) { u.forgiven, u.pardon.dirty = u.forgiven+bytes, true }
@@ -45,8 +47,7 @@ func (b *block) chargeKeys(key []byte, growth int64) {
 		u.bytes[1] = max(u.bytes[1]+growth, 0)
 	}
 	u.halves[0].dirty, u.halves[1].dirty = true, true
-	b.upkeep.Spent += growth
-	b.overdraw(u, growth)
+	b.upkeep.Spent += b.overdraw(u, growth)
 }
 
 func (b *block) chargeOverhead(app wire.ID, growth int64) {
@@ -57,9 +58,12 @@ func (b *block) chargeOverhead(app wire.ID, growth int64) {
 	}
 }
 
-func (b *block) overdraw(u *usage, growth int64) {
+// overdraw follows a growth, and gives the part of it that holders have not counted already.
+func (b *block) overdraw(u *usage, growth int64) int64 {
+	growth = u.pastLevel(u.used()-growth, growth)
 	u.overhead.Overdraft += growth
 	u.record.dirty = true
+	return growth
 }
 
 // whileFull is what to keep of a count that begins when the arc becomes full.
@@ -80,7 +84,7 @@ func (b *block) usageOf(app wire.ID) *usage {
 		decode(value, into)
 		return usageRecord{key: key, stored: storedBytes(key, value)}
 	}
-	u := &usage{}
+	u := &usage{level: b.reserved.level(app)}
 	for i, half := range b.Arc.Halves() {
 		var stored wire.Usage
 		u.halves[i] = load(usageKey(half, app), &stored)

@@ -25,7 +25,7 @@ func validate(t *wire.Txn, mayWithhold bool) error {
 		return reject(wire.ReasonInvalid, "the transaction's times are out of range: check the clock")
 	}
 	for i := range t.Checks {
-		if kind := t.Checks[i].Kind; kind < wire.CheckVersion || kind > wire.CheckAbsentSince {
+		if kind := t.Checks[i].Kind; kind < wire.CheckVersion || kind > wire.CheckReserved {
 			return reject(wire.ReasonInvalid, "check %d is of unknown kind %d", i, kind)
 		}
 	}
@@ -33,7 +33,7 @@ func validate(t *wire.Txn, mayWithhold bool) error {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		switch {
-		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && op.Kind != wire.OpInsert && !onlyExpiry(op) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
+		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && op.Kind != wire.OpInsert && !onlyExpiry(op) && !isPin(t) && !isReserve(t) && !isLoan(t) && !isWithdrawal(t):
 			return reject(wire.ReasonInvalid, "op %d is of kind %d, which a transaction cannot have", i, op.Kind)
 		case len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)
@@ -100,10 +100,14 @@ func cardPermits(grant *wire.Grant, t *wire.Txn) error {
 	}
 	barred := func(name wire.Name) bool { return !slices.Contains(device.Groups, name.Group) }
 	if len(device.Groups) > 0 && !isLoan(t) && (slices.ContainsFunc(t.Checks, func(c wire.Check) bool { return barred(c.Name) }) ||
-		slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpScan || op.Kind == wire.OpPin || barred(op.Name) })) {
+		slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return usesWholeArc(op.Kind) || barred(op.Name) })) {
 		return reject(wire.ReasonDenied, "the device may only use the groups on its card")
 	}
 	return nil
+}
+
+func usesWholeArc(kind wire.OpKind) bool {
+	return kind == wire.OpScan || kind == wire.OpPin || kind == wire.OpReserve
 }
 
 func isRead(kind wire.OpKind) bool {

@@ -37,6 +37,8 @@ const (
 	CheckExists
 	// CheckAbsentSince holds if the key has not existed since a get gave the mark in Version.
 	CheckAbsentSince
+	// CheckReserved holds if the run in Version has the app's reservation in the key's arc.
+	CheckReserved
 )
 
 // EmptyIsAbsent, as the Limit of an append or an expire, leaves no expiry on a list that the op finds empty. Rules before 7 ignore it.
@@ -115,6 +117,10 @@ const (
 	OpPersist
 	// OpInsert adds an entry to a collection.
 	OpInsert
+	// OpReserve takes the ReserveStep in Limit for the run in Item, in the arc that holds Name. Its Label may have Levels, for an arc
+	// of the depth in Amount. It stands alone. Its result has the run that it found in Version, the level in Number and the arc's depth
+	// in Item. More says that an ask is pending.
+	OpReserve
 )
 
 // AwaitsNone, as a get's Awaits, waits for no insert, and asks which is the newest that is pending.

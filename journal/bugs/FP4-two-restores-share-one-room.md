@@ -1,6 +1,6 @@
 # FP4: of two restores at once in a full arc, the later can remove the accounts for good
 
-**Open.** Among full holders, if two runs of `import --replace` overlap in an app with members, the first to finish deletes the keys that held the other's room. The other then removes the accounts, and cannot write them back until there is room. Run one import at a time.
+Among full holders, if two runs of `import --replace` overlap in an app with members, the first to finish deletes the keys that held the other's room. The other then removes the accounts, and cannot write them back until there is room. Run one import at a time.
 
 **Concerns** saved data.
 
@@ -10,17 +10,8 @@
 
 **Cause.** Both count the same keys as their room, and nothing keeps either from the other's.
 
-| What went wrong | Fix |
-|---|---|
-| Each turned a part of the keys into its own padding, and both ended short | An import that holders stop after it has held its room begins again, after a random pause, and then trades the other's padding. It makes up to 5 tries |
-| Among keys of one size, each deleted as spare those that the other had kept | Ties go by name |
-| One deleted its spare keys, counting on some that the other had traded | Keys that changed between its two scans do not count for that |
-| One turned into padding a long list that the other had just restored | It passes over a list whose items are all newer than its scan |
+**Fix.** An import [reserves its room in the voters](../holding-room.md), and the reservation names its run. A later run takes it over, and every write of the earlier one then fails its check. Version 0.5 had four partial fixes for padding, which have gone with it.
 
-**Tests.** `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved`, `TestARestoreThatAnotherOvertakesLosesNoRoom` and `TestARestoreGivesUpNoRoomForAKeyThatHasGone` each failed without its part of the fix.
+**Test.** `TestRestoresAmongFullHolders` has two runs overlap, with lists and with accounts, among real full holders.
 
-**Cost.** An import that has lost its room for good reads the app again, and waits up to 3 s each time, before it ends `full`. Of two that overlap, one may still end `full` while the other finishes.
-
-**What remains.** A key that matches the file is never removed, but accounts always are, and that is no trade. `TestARestoreThatAnotherOvertakesKeepsTheAccounts` is marked.
-
-**To try.** Turn the room of each removed account into padding in the same transaction, and let an import that finishes delete only padding that it has seen from the start. A lock would not do by itself: a full arc refuses its key, and a stopped import's must be taken over.
+**Cost.** Of two runs that overlap, the earlier ends with an error if it had changed anything.

@@ -1,6 +1,6 @@
 # FP5: an import's padding takes all free quota from a running app
 
-**Open.** If the quota cannot hold both an app's keys and the file's, `import --overwrite` or `--replace` can take all that is free for a moment. The app's own writes are then told `full`. Nothing is lost.
+If the quota cannot hold both an app's keys and the file's, `import --overwrite` or `--replace` can take all that is free for a moment. The app's own writes are then told `full`. Nothing is lost.
 
 **Concerns** apps.
 
@@ -10,8 +10,6 @@
 
 **Cause.** Where `secure` cannot hold the holders' room, it tries as much of it as the quota allows.
 
-**Tried, and not kept.** Trading every write near the quota needs no such padding, and the marked test passed. FI2's file says why that is not yet sound.
+**Fix.** An import writes no padding. It [reserves its room in the voters](../holding-room.md), which takes none of the quota.
 
-**To try.** Finish that. Leaving a part of the free quota would try less of the room, and so widen a loss, FI2, to spare an error. It was not tried.
-
-**Test.** `TestAnImportsPaddingLeavesARunningAppItsQuota` is marked.
+**Test.** `TestAnImportLeavesARunningAppItsQuota`.

@@ -55,6 +55,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"no word for a loan", words, search.Perjured, []cut{{"txn/word.go", "op.Kind == wire.OpLend", alwaysFalse}}},
 		{"no word for a payment", words, search.Perjured, []cut{{"txn/word.go", "grant.Acting() == nil", alwaysTrue}, {"txn/word.go", "writesRecord(op)", alwaysFalse}}},
 		{"a word excuses no deadline", words, search.Perjured, []cut{{"txn/vote.go", "p.heard.accepted || p.heard.repeated", orVouched}}},
+		{"a step of a reservation is remembered", "TestNoLiarHandsAReservationBack", search.WrongAnswer, []cut{{"txn/reservation.go", `p.rememberYes(p.nextStamp(), "", 0)`, skipped}}},
 		{"a vote has the values that it needs", "TestNoLiarStoresAStubForAValue", search.WrongAnswer, []cut{{"txn/withheld.go", "p.txn.Has(wire.Withheld)", alwaysFalse}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}

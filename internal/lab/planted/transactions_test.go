@@ -36,6 +36,12 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"evidence is from the attempt's arcs", "txn/admit.go", "citesStranger(entry.Evidence, &bodies[i], positions)", alwaysFalse, "TestNoArcSpeaksOfAnAttemptThatHasNoKeyThere"},
 		{"a cohort speaks for its own arc", "txn/admit.go", "p.Result.Arc != cohort.Arc", alwaysFalse, "TestAdmitChecksEvidence"},
 
+		// An import's room is its own, and no more than holders have.
+		{"a write names its run", "txn/reservation.go", "r != nil && r.Run == run", alwaysTrue, "TestARunThatIsTakenOverCanNeitherWriteNorGiveTheRoomBack"},
+		{"only its run ends a reservation", "txn/reservation.go", "found == op.Item", alwaysTrue, "TestARunThatIsTakenOverCanNeitherWriteNorGiveTheRoomBack"},
+		{"an ask must ripen", "txn/reservation.go", "p.Time >= r.Since.Add(Ripening)", alwaysTrue, "TestALargeAskIsGrantedOnlyIfHoldersHaveHadTimeToRefuseIt"},
+		{"a raise in a full arc is counted", "txn/reservation.go", "u.overhead.Overdraft+more > spareBytes", "(!%s && (%s) || more > spareBytes)", "TestAnAppCannotRaiseItsLevelAgainAndAgainInAFullArc"},
+
 		// A false word gains its signer nothing, and nobody else can give one.
 		{"a word needs its secret", "txn/word.go", "slices.Contains(opened, t.Hashlocks[1+i])", alwaysTrue, "TestAWordCoversOnlyThePositionsWhoseSecretsItHas"},
 		{"so does taking back", "txn/word.go", "slices.Contains(opened, t.Hashlocks[0])", alwaysTrue, "TestOnlyTheSignerGivesAWordOrTakesAYesBack"},

@@ -30,6 +30,7 @@ type apps struct {
 	// query reads the counter.
 	query wire.Query
 	lease lease
+	runs  runs
 
 	greedy     *simring.App
 	largeBytes int
