@@ -18,8 +18,8 @@ type recovery struct {
 	regained regained
 	// greeted are the outsiders that have been asked who holds this peer's arcs, since it started.
 	greeted []wire.Key
-	// settledIn has the cohort of each cue to settle that it has obeyed since then.
-	settledIn []wire.Hash
+	// nominated has the recoveries that the stewards have drafted with it since then.
+	nominated []wire.Hash
 	proxied   host.Bucket
 }
 

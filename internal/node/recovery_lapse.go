@@ -88,8 +88,9 @@ func (rc *recovery) doubtDisk(records []*wire.Holding) {
 		return
 	}
 	changes, doubt := []kv.Change{{Key: kv.MayBeOldKey}, {Key: kv.IsOldKey}}, mayBeOld
+	forgotten := []kv.Range{kv.Prefixed(turnsPrefix)} // so that the next draft differs from any that the disk has forgotten
 	if rc.Disk.Get(kv.IsOldKey) != nil {
-		doubt |= isOld
+		doubt, forgotten = doubt|isOld, append(forgotten, kv.Prefixed(draftedPrefix))
 	}
 	rc.Disk.Scan(kv.Prefixed(stampsPrefix), func(key, stamp []byte) bool {
 		if len(stamp) == 8 {
@@ -103,7 +104,7 @@ func (rc *recovery) doubtDisk(records []*wire.Holding) {
 			changes = append(changes, stampAt(arc, rc.lastStamp(arc)|doubt))
 		}
 	}
-	rc.Disk.Write(changes)
+	rc.Disk.Write(changes, forgotten...)
 }
 
 // lastStamp is that of the arc or else of the one that it split from, or zero.

@@ -14,6 +14,11 @@ import (
 // nomineesPrefix and a cohort's hash name each recovery that has been drafted with this peer halted.
 var nomineesPrefix = []byte("nd")
 
+// draftedPrefix names those of them that were drafted since the disk was last known to go back. The peer has never served in one.
+var draftedPrefix = []byte("nkd")
+
+func draftedKey(cohort wire.Hash) []byte { return slices.Concat(draftedPrefix, cohort[:]) }
+
 // onNomineesAsk stores and reads in one step, so of two stewards that draft at once, one learns of the other.
 func (rc *recovery) onNomineesAsk(from host.Sender, ask *wire.NomineesAsk) {
 	cue := &ask.Cue
@@ -24,6 +29,11 @@ func (rc *recovery) onNomineesAsk(from host.Sender, ask *wire.NomineesAsk) {
 	if nominee := ask.Nominee; nominee != nil && rc.mayStore(h, nominee) {
 		if key := nomineeKey(nominee); rc.Disk.Get(key) == nil {
 			rc.Disk.Write([]kv.Change{{Key: key, Value: wire.Bytes(nominee)}})
+		}
+		fresh := revival.DrawOf(revival.TurnIn(cue, rc.self)) == revival.DrawOf(rc.cueTurn(cue.Arc).Number) // or it is a replay
+		if id := nominee.Cohort.Hash(); fresh && !slices.Contains(rc.nominated, id) {
+			rc.nominated = append(rc.nominated, id)
+			rc.Disk.Write([]kv.Change{{Key: draftedKey(id), Value: []byte{1}}})
 		}
 	}
 	answer := &wire.Nominees{Testimony: wire.Testimony{
@@ -70,7 +80,7 @@ func (rc *recovery) forgetNominees() {
 	for _, nominee := range rc.nominees() {
 		arc, lost := nominee.Cohort.Arc.Arc, nominee.Cohort.Generation-1
 		if lineage.Replaced(rc.Trust, arc, lost) && !slices.ContainsFunc(rc.arcs.overlapping(arc), func(h *holding) bool { return h.cohort.Generation == lost }) {
-			rc.Disk.Write([]kv.Change{{Key: nomineeKey(&nominee)}})
+			rc.Disk.Write([]kv.Change{{Key: nomineeKey(&nominee)}, {Key: draftedKey(nominee.Cohort.Hash())}})
 		}
 	}
 }

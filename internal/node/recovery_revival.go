@@ -74,10 +74,6 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		}
 		if cue.Kind == wire.CueSettle {
 			turn.Number++
-			rc.settledIn = append(rc.settledIn, h.cohort.ID)
-			if h.halted() && rc.wentBack(h.arc()) { // this recovery answers that, even if the peer restarts before it is published
-				rc.Disk.Write([]kv.Change{stampAt(h.arc(), rc.lastStamp(h.arc())&^isOld)})
-			}
 			rc.Disk.Write([]kv.Change{
 				{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)},
 				{Key: h.cohort.Arc.Key(settledPrefix), Value: slices.Clone(h.cohort.ID[:])},
@@ -175,7 +171,13 @@ func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
 		return false
 	}
 	// A disk that has gone back may have been in this cohort before, unless the stewards have drafted it since the peer started.
-	stamp := rc.restamp(h.arc(), slices.Contains(rc.settledIn, h.cohort.ID))
+	doubt := rc.lastStamp(h.arc()) & doubtBits
+	if slices.Contains(rc.nominated, revived.ID) {
+		doubt = 0
+	} else if rc.Disk.Get(draftedKey(revived.ID)) != nil {
+		doubt &^= isOld // it has only restarted since
+	}
+	stamp := stampAt(h.arc(), wire.TimeOf(rc.Host.Now())|doubt)
 	rc.arcs.unhold(h)
 	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), stamp), blocklog.Records(h.cohort.ID))
 	rc.arcs.hold(revived).replica = replica.Open(rc.env, revived)

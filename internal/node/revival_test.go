@@ -71,23 +71,30 @@ func (s *steward) begin(root identity.Signer, life time.Duration, seeds []wire.H
 }
 
 func (s *steward) halt(root identity.Signer, life time.Duration) []wire.Final {
+	s.settle(root, life, 10*time.Second)
+	s.canvass.Stop()
+	return s.canvass.Statements()
+}
+
+func (s *steward) settle(root identity.Signer, life, catchUp time.Duration) {
 	s.canvass = nil
 	hints := s.tellAll(&wire.Locate{Position: s.at})
 	s.begin(root, life, hints[:1])
 	for _, hint := range hints {
 		s.canvass.Receive(host.Sender{}, &wire.Located{Hints: []wire.Hint{hint}})
 	}
-	s.Run(10 * time.Second)
+	s.Run(catchUp)
 	s.canvass.Settle()
 	s.Run(revival.SettleTime)
-	s.canvass.Stop()
-	return s.canvass.Statements()
 }
 
 func (s *steward) plan() *revival.Plan {
-	statements := s.halt(s.Genesis.Root, time.Hour)
-	plan, err := revival.NewPlan(s.trust, s.lost.Cohort, statements)
+	s.settle(s.Genesis.Root, time.Hour, 9*time.Second)
+	defer s.canvass.Stop()
+	plan, err := s.canvass.Plan()
 	require.NoError(s.t, err)
+	s.canvass.Nominate(plan.Revived)
+	s.Run(time.Second)
 	return plan
 }
 

@@ -190,6 +190,22 @@ func (c *Canvass) Statements() (statements []wire.Final) {
 	return statements
 }
 
+// Plan is NewPlan of the statements. If it may lose writes, the members that doubt their disks make it unlike any
+// that they may have served in and forgotten. Asking them again gives the same.
+func (c *Canvass) Plan() (*Plan, error) {
+	plan, err := NewPlan(c.trust, c.lost, c.Statements())
+	if err != nil || plan.Bears >= 0 {
+		return plan, err
+	}
+	var draw uint64
+	for _, final := range plan.Statements {
+		if presence := c.present[final.Member]; final.Blank && presence != nil {
+			draw += DrawOf(presence.Turn.Number)
+		}
+	}
+	return plan, plan.Distinguish(draw)
+}
+
 // Ready counts a revived cohort's voters that have testified, and state the block which it starts from.
 func (c *Canvass) Ready(revived *lineage.Cohort) (voters int) {
 	for _, voter := range revived.Voters {

@@ -28,6 +28,9 @@ func TurnIn(cue *wire.Cue, member wire.Key) uint64 {
 	return cue.Turns[i].Number
 }
 
+// DrawOf is the part of a turn that stays the same until its member next doubts its disk.
+func DrawOf(turn uint64) uint64 { return turn / draws }
+
 // SignPresence completes a holder's answer to a cue.
 func SignPresence(t *identity.Trust, signer identity.Signer, presence *wire.Presence) {
 	presence.Signature = signer.Sign(presenceClaim(t, *presence).Digest)
