@@ -12,8 +12,19 @@
 
 **Test.** `TestRetiredKeysCannotBorrowTheSignatureOfAWipedVoter`, marked.
 
+**Tried, and not kept** (`experiments/open-bugs/no-skips.patch`). No path skips from a cohort of rules 8, so stored paths and receipts stay good. It is one condition, and the marked test passes.
+Clients still get bridges, but a holder needs the whole lineage since the checkpoint, and so does each newcomer to an arc. With a handoff every 14 minutes:
+
+| Handoffs since the checkpoint | Links stored: now; then | kB sent to a newcomer: now; then |
+|---|---|---|
+| 10 | 9; 10 | 8; 23 |
+| 100 | 29; 100 | 55; 228 |
+| 1,000, or ten days | 205; 1,000 | 436; 2,270 |
+
+At that rate a path would pass `maxLinks` in 21 months with no steward, and lose its beginning. Four tests of `lineage` failed, and were not ported. It needs a proof for holders that is short without skips.
+
 | Not built | Why |
 |---|---|
 | Keep the last seats in the home too | Deleting `data/` is the cure for a seat in a made-up cohort, or in the losing recovery, and would no longer be. It leaves a home that is lost whole |
 | A peer that has lost writes signs nothing until a later checkpoint | Every wiped voter would wait for the stewards, and the ring must run without them |
-| Prove cohorts by bridges alone, which need no memory | Stored receipts need skips. Since protocol 4 no running client does, so live proofs could go without them once every arc is sure to have a bridge |
+| Have only clients refuse skips | A client could not use an arc whose path has a skip and no bridge yet |

@@ -11,6 +11,9 @@ The promise is that a key stays withdrawn when checkpoints miss each other.
 
 **Done.** `revoke` used to exit 0 there. It now fails, and says what to do ([ST11](ST11-revocation-not-everywhere.md)). The trial `overtaken` checks that on real processes, and that the advice works.
 
-**Rejected, on paper.** If peers took any revocation that a lower threshold had signed, one steward could date any revocation back, and undo the raise. If they took another arc's word, a captured arc could spread a former council's checkpoints. Nothing else was tried.
+**Rejected, on paper.** If peers took any revocation that a lower threshold had signed, one steward could date any revocation back, and undo the raise.
+
+**Tried, and not kept** (`experiments/open-bugs/another-arcs-word.patch`). A peer also takes the word of a super-majority of any other arc. The marked test then passes, and `TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint` fails.
+To the arc behind the cut, the two are the same history.
 
 **Tests.** `TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation` is marked. `TestARevocationDuringACutBindsEveryArcOnceItHeals` is its control: the other side's checkpoint leaves the council alone.

@@ -19,4 +19,8 @@ A cursor got no reset, and missed later writes for good. A gateway that had seen
 **Cost.** Such an arc needs a recovery, which a majority of the council signs twice, where one checkpoint did.
 
 **What is left.** After a reboot no peer can tell such a disk from one that only lost power, as in [K3](K3-old-disks.md). Every accepted outage could leap as a recovery does.
-That changes what voters compute, in arcs that cannot first agree on new rules, and resets every cursor after a power cut that lost nothing. It was not tried.
+That changes what voters compute, in arcs that cannot first agree on new rules, and resets every cursor after a power cut that lost nothing.
+
+**Tried, and not kept** (`experiments/open-bugs/outage-by-recovery.patch`). No accepted outage seats a voter that doubts its disk, unless more than f others are seated. The arc then needs `recover --accept-loss`, which leaps, and voters compute nothing new.
+It is two lines. The marked test passes once it recovers the arc. But 7 of the 11 simulated tests that accept an outage then fail, since their arcs stay out: every wide power cut that takes one member for good would need that recovery.
+That is one arc at a time, and resets each cursor, to guard against a restore that the manual already sends to `recover`.
