@@ -177,7 +177,7 @@ func (r *searcher) knock(now time.Duration) {
 			longest = minRetry
 		}
 		d.wait = min(max(2*d.wait, roundEvery), longest)
-		if !d.answered {
+		if !d.answered && d.wait == longest { // a question that names nobody takes a connection, and those that a cut holds up all open as it heals
 			d.owner = wire.Key{}
 		}
 		d.due, d.answered = now+d.wait, false

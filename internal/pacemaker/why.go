@@ -19,6 +19,8 @@ func (p *Pacemaker) whyEnded(next uint64) string {
 	switch {
 	case own && !p.Leads():
 		return "the coordinator had restarted"
+	case own && p.pulse.starved():
+		return "the coordinator was starved"
 	case own && p.transfer.askedAt > 0 && p.transfer.relief:
 		return "the coordinator had asked for relief"
 	case own && p.transfer.askedAt > 0:
