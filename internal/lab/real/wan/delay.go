@@ -2,6 +2,7 @@ package wan
 
 import (
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,6 +15,21 @@ import (
 
 // maxArrived stands for a socket's buffer.
 const maxArrived = 4096
+
+// grain is the shortest wait that is worth a sleep. On a real network most packets wait only for their own time on the uplink,
+// and sleeping for that would wake a peer twice for each.
+const grain = 2 * time.Millisecond
+
+// coarsen rounds a shorter wait up or down by lot, which keeps the mean.
+func coarsen(wait time.Duration) time.Duration {
+	switch {
+	case wait >= grain:
+		return wait
+	case rand.N(grain) < wait:
+		return grain
+	}
+	return 0
+}
 
 // delayingConn holds each datagram until it is due.
 type delayingConn struct {
@@ -71,7 +87,7 @@ func (c *delayingConn) holdAll() {
 		now := time.Now()
 		c.holding.Lock()
 		if len(c.held) < maxArrived || c.held[maxArrived-1].due.After(now) {
-			c.hold(held{packet: p, due: now.Add(wait)})
+			c.hold(held{packet: p, due: now.Add(coarsen(wait))})
 			c.arm()
 		}
 		c.holding.Unlock()
@@ -85,7 +101,11 @@ func (c *delayingConn) hold(h held) {
 func (c *delayingConn) arm() {
 	if len(c.held) > 0 && !c.held[0].due.Equal(c.armed) {
 		c.armed = c.held[0].due
-		c.timer.Reset(time.Until(c.armed))
+		if wait := time.Until(c.armed); wait > 0 {
+			c.timer.Reset(wait)
+		} else {
+			c.bell.Ring()
+		}
 	}
 }
 
