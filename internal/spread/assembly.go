@@ -177,8 +177,11 @@ func (a *Assembler) askForOverdue() {
 // TakeTimings gives, once, those of the proposals whose carriers have all been heard from, or are overdue.
 func (a *Assembler) TakeTimings() (timings []wire.Timing) {
 	for _, s := range a.open {
+		if s.millis == nil {
+			continue
+		}
 		overdue := s.came + askAfter(time.Duration(s.DueMillis)*time.Millisecond, a.trip())
-		if s.millis != nil && (!slices.Contains(s.millis, never) || a.Host.Elapsed() >= overdue) {
+		if !slices.Contains(s.millis, never) || a.Host.Elapsed() >= overdue {
 			timings, s.millis = append(timings, wire.Timing{Round: s.Round, Millis: s.millis}), nil
 		}
 	}
