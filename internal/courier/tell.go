@@ -2,52 +2,51 @@ package courier
 
 import (
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Partner is another arc, as far as it is known: by its cohort, or else only by hearsay of its coordinator.
+// Partner is another arc's coordinator, as far as it is known: by a proved cohort, or else only by hearsay.
 type Partner struct {
 	wire.Lead
-	cohort *lineage.Proved
+	route *route
 }
 
 // PartnerAt looks an arc up, for next time, only if it has no hearsay either. In a large ring most partners are new,
 // and a lookup costs a hundred packets.
 func (c *Courier) PartnerAt(at ring.Position) (p Partner, known bool) {
-	if p.cohort = c.directory.At(at); p.cohort != nil {
-		return p, true
+	var r *route
+	now, down := c.host.Elapsed(), false
+	if cohort := c.directory.At(at); cohort != nil {
+		r = c.routeTo(cohort)
+		peer := r.contact(r.leader())
+		if down = peer.down(now); !down && (peer.working || c.book.addr(peer.ID).Dial != "") {
+			return Partner{route: r}, true
+		}
 	}
-	if c.lead != nil {
+	if c.lead != nil && !down {
 		p.Lead = c.lead(at)
 	}
-	if p.Coordinator.Addr == "" {
+	switch {
+	case p.Coordinator.Addr != "":
+		return p, true
+	case r == nil:
 		c.lookUp(at)
+	case now >= r.nextLookup:
+		r.nextLookup = now + lookupGap
+		c.refresh(r.cohort.Arc.Start, r.cohort)
 	}
-	return p, p.Coordinator.Addr != ""
+	return p, false
 }
 
-// Tell addresses a shortcut and sends it once, to whoever is thought to coordinate. If that is wrong, a Located should come back.
+// Tell addresses a shortcut, and sends it once. If the partner does not coordinate, a Located should come back.
 func (c *Courier) Tell(p Partner, m *wire.Shortcut) {
-	cohort := p.cohort
-	if cohort == nil {
-		m.Position = p.Arc.Start
-		c.host.Send(host.Addr{ID: p.Coordinator.ID, Dial: p.Coordinator.Addr}, m)
-		return
+	to := host.Addr{ID: p.Coordinator.ID, Dial: p.Coordinator.Addr}
+	m.Position = p.Arc.Start
+	if r := p.route; r != nil {
+		to, m.Position, m.Cohort = c.book.addr(r.id(r.leader())), r.cohort.Arc.Start, r.cohort.ID
+		r.solicited |= r.leader()
 	}
-	m.Position, m.Cohort = cohort.Arc.Start, cohort.ID
-	r, now := c.routeTo(cohort), c.host.Elapsed()
-	peer := r.contact(r.leader())
-	to := c.book.addr(peer.ID)
-	if peer.down(now) || to.Dial == "" && !peer.working {
-		if now >= r.nextLookup {
-			r.nextLookup = now + lookupGap
-			c.refresh(cohort.Arc.Start, cohort.Cohort)
-		}
-		return
-	}
-	r.solicited |= r.leader()
 	c.host.Send(to, m)
 }
 
