@@ -122,3 +122,25 @@ func TestACoordinatorThatHogsARunLeavesTheNextRoomToCommitIt(t *testing.T) {
 		tip = h.Add(tip, round)
 	}
 }
+
+func TestPruningKeepsTheBlocksOfChangesThatWaitInMemory(t *testing.T) {
+	for last, stillStaged := range []bool{true, false, true, false} {
+		h := rostertest.New(t, 0)
+		tip := h.Add(h.Log.Root(), step(1))
+		for range last + 1 {
+			for range 3 {
+				var entries []wire.Entry
+				for n := range 40 {
+					entries = append(entries, h.Put(100*int(tip.Height)+n, 10))
+				}
+				next := h.Add(tip, tip.Round.Next(), entries...)
+				h.Log.Commit(tip, h.Certify(next))
+				tip = next
+			}
+			h.Log.Prune(math.MaxUint64, 0)
+		}
+		require.Equal(t, stillStaged, h.Disk.Staging(), "after pruning %d", last)
+		afterCrash := blocklog.Open(kv.NewLazy(h.Host, h.Disk.Disk, 1<<20), h.Keys.Cohort)
+		require.Equal(t, h.Log.Root().Base(h.Cohort.ID), afterCrash.Root().Base(h.Cohort.ID))
+	}
+}

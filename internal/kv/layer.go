@@ -1,102 +1,88 @@
 package kv
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // Layer is changes held in memory on top of another Reader: a block that is not yet committed,
 // or a transaction that may yet fail.
 type Layer struct {
-	below   Reader
-	changes map[string][]byte
+	below Reader
+	own   table
 }
 
 // NewLayer starts an empty layer.
-func NewLayer(below Reader) *Layer { return &Layer{below: below, changes: map[string][]byte{}} }
+func NewLayer(below Reader) *Layer { return &Layer{below: below} }
 
 // Rebase puts the layer on another reader that shows the same state as the present one.
 func (l *Layer) Rebase(below Reader) { l.below = below }
 
 // Expect makes room for so many changes, which saves moving them as the layer grows.
-func (l *Layer) Expect(count int) {
-	if len(l.changes) == 0 {
-		l.changes = make(map[string][]byte, count)
-	}
-}
+func (l *Layer) Expect(count int) { l.own.reserve(count) }
 
 // Set keeps value, which the caller must not change afterwards.
-func (l *Layer) Set(key, value []byte) { l.changes[string(key)] = value }
+func (l *Layer) Set(key, value []byte) { l.own.set(key, hashOf(key), value) }
 
 // Delete hides a key.
-func (l *Layer) Delete(key []byte) { l.changes[string(key)] = nil }
+func (l *Layer) Delete(key []byte) { l.Set(key, nil) }
 
 // Absorb takes over the changes of a layer that lies on this one.
-func (l *Layer) Absorb(above *Layer) { maps.Copy(l.changes, above.changes) }
+func (l *Layer) Absorb(above *Layer) { l.own.absorb(&above.own) }
 
 // Changed reports whether this layer itself sets or deletes a key.
 func (l *Layer) Changed(key []byte) bool {
-	_, ok := l.changes[string(key)]
-	return ok
+	_, known := l.own.find(key, hashOf(key))
+	return known
 }
 
 // Len is how many keys this layer itself sets or deletes.
-func (l *Layer) Len() int { return len(l.changes) }
+func (l *Layer) Len() int { return len(l.own.changes) }
 
 // Growth is how many more bytes of keys and values there are with this layer than without it.
 func (l *Layer) Growth() (bytes int) {
-	for key, value := range l.changes {
-		if value != nil {
-			bytes += len(key) + len(value)
+	for _, change := range l.own.changes {
+		if change.Value != nil {
+			bytes += len(change.Key) + len(change.Value)
 		}
-		if old := l.below.Get([]byte(key)); old != nil {
-			bytes -= len(key) + len(old)
+		if old := l.below.Get(change.Key); old != nil {
+			bytes -= len(change.Key) + len(old)
 		}
 	}
 	return bytes
 }
 
 // Changes lists the layer's own changes, in no order.
-func (l *Layer) Changes() []Change {
-	changes := make([]Change, 0, len(l.changes)+4)
-	for key, value := range l.changes {
-		changes = append(changes, Change{Key: []byte(key), Value: value})
-	}
-	return changes
-}
+func (l *Layer) Changes() []Change { return append(make([]Change, 0, l.Len()+4), l.own.changes...) }
 
 // Get implements Reader.
-func (l *Layer) Get(key []byte) []byte {
-	if value, ok := l.changes[string(key)]; ok {
+func (l *Layer) Get(key []byte) []byte { return l.get(key, hashOf(key)) }
+
+func (l *Layer) get(key []byte, hash uint32) []byte {
+	if value, known := l.own.find(key, hash); known {
 		return value
+	}
+	switch below := l.below.(type) {
+	case *Layer:
+		return below.get(key, hash)
+	case *Lazy:
+		return below.get(key, hash)
 	}
 	return l.below.Get(key)
 }
 
-// KeysIn lists, in order, the keys of a range that this layer itself sets or deletes.
-func (l *Layer) KeysIn(within Range) []string {
-	var keys []string
-	for key := range l.changes {
-		if key >= string(within.Start) && key < string(within.End) {
-			keys = append(keys, key)
+// KeysIn lists, in order, the keys of a range that this layer itself sets or deletes, with their values.
+func (l *Layer) KeysIn(within Range) (changes []Change) {
+	for _, change := range l.own.changes {
+		if within.Contains(change.Key) {
+			changes = append(changes, change)
 		}
 	}
-	slices.Sort(keys)
-	return keys
+	slices.SortFunc(changes, byKey)
+	return changes
 }
 
 // Scan implements Reader.
 func (l *Layer) Scan(within Range, visit func(key, value []byte) bool) {
-	keys := l.KeysIn(within)
-	if within.Backward {
-		slices.Reverse(keys)
-	}
-	ScanOver(l.below, within, func() (next Change, ok bool) {
-		if ok = len(keys) > 0; ok {
-			next, keys = Change{[]byte(keys[0]), l.changes[keys[0]]}, keys[1:]
-		}
-		return next, ok
-	}, visit)
+	own := l.KeysIn(within)
+	ScanOver(l.below, within, within.each(0, len(own), func(i int) Change { return own[i] }), visit)
 }
 
 // ScanOver scans below as some changes would leave it. next gives those in the range, in order.

@@ -6,8 +6,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
-// stageLife bounds how much a restart has to do again.
-const stageLife = time.Second
+const (
+	// stageLife bounds how much a restart has to do again. It outlasts most intents, which are then never looked up in the store.
+	stageLife = 4 * time.Second
+	// changeBytes is roughly what a staged change costs in memory beyond its key and value.
+	changeBytes = 100
+)
 
 // Lazy is a Disk on which changes that can be worked out again may wait in memory. A key that is
 // changed many times meanwhile is then written once, and all are written in order of key.
@@ -17,8 +21,8 @@ const stageLife = time.Second
 // all put the staged changes on the disk first.
 type Lazy struct {
 	Disk
-	staged staged
-	limit  int
+	staged       table
+	bytes, limit int
 	// lastCount is how many changes were last written together, as a guess at the next number.
 	lastCount int
 	alarm     *host.Alarm
@@ -32,18 +36,13 @@ func NewLazy(h host.Host, disk Disk, limitBytes int) *Lazy {
 }
 
 // Staging reports whether any change waits.
-func (l *Lazy) Staging() bool { return len(l.staged.entries) > 0 }
+func (l *Lazy) Staging() bool { return len(l.staged.changes) > 0 }
 
 // Stage makes a layer's changes visible at once. They reach the disk together, and in order with
 // those of Write and Stage, but AfterSync does not wait for them.
 func (l *Lazy) Stage(layer *Layer) {
-	if !l.Staging() {
-		l.staged = staged{indexes: make(map[string]int, l.lastCount), entries: make([]entry, 0, l.lastCount)}
-	}
-	for key, value := range layer.changes {
-		l.staged.set(key, value)
-	}
-	if l.staged.bytes > l.limit {
+	l.staged.reserve(l.lastCount)
+	if l.bytes += l.staged.absorb(&layer.own); l.bytes+len(l.staged.changes)*changeBytes > l.limit {
 		l.settle()
 	} else {
 		l.alarm.Within(stageLife)
@@ -51,12 +50,12 @@ func (l *Lazy) Stage(layer *Layer) {
 }
 
 // WriteAhead is a Write that overtakes what is staged. Its keys must never be staged.
-func (l *Lazy) WriteAhead(changes []Change) { l.Disk.Write(changes) }
+func (l *Lazy) WriteAhead(changes []Change, cleared ...Range) { l.Disk.Write(changes, cleared...) }
 
 func (l *Lazy) settle() {
 	if l.Staging() {
-		changes := l.staged.changes()
-		l.staged, l.lastCount = staged{}, len(changes)
+		changes := l.staged.inOrder()
+		l.staged, l.bytes, l.lastCount = table{}, 0, len(changes)
 		l.alarm.Clear()
 		l.Disk.Write(changes)
 	}
@@ -64,8 +63,15 @@ func (l *Lazy) settle() {
 
 // Get implements Reader.
 func (l *Lazy) Get(key []byte) []byte {
-	if i, ok := l.staged.indexes[string(key)]; ok {
-		return l.staged.entries[i].value
+	if !l.Staging() {
+		return l.Disk.Get(key)
+	}
+	return l.get(key, hashOf(key))
+}
+
+func (l *Lazy) get(key []byte, hash uint32) []byte {
+	if value, known := l.staged.find(key, hash); known {
+		return value
 	}
 	return l.Disk.Get(key)
 }

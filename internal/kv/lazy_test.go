@@ -113,3 +113,20 @@ func TestStagedChangesWaitForTheTimerOrTheLimit(t *testing.T) {
 	require.NotNil(t, disk.Get([]byte("large")))
 	require.Nil(t, h.fire, "an idle store needs no timer")
 }
+
+func TestKeysThatAgreeAtLengthAreStagedInOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	disk, model, all := &plainDisk{memory: kv.NewMemory()}, kv.NewMemory(), kv.Range{End: []byte{2}}
+	lazy := kv.NewLazy(&stillHost{}, disk, 1<<30)
+	for range 40 {
+		layer := kv.NewLayer(lazy)
+		for range random.IntN(300) {
+			key := make([]byte, 1+random.IntN(200)) // zeros, which a short key's padding has too
+			key[random.IntN(len(key))] = byte(random.IntN(2))
+			layer.Set(key, []byte{byte(random.Uint32())})
+		}
+		model.Write(layer.Changes())
+		lazy.Stage(layer)
+		require.Equal(t, listed(model, all, 1<<30), listed(lazy, all, 1<<30))
+	}
+}

@@ -23,7 +23,10 @@ type item struct {
 
 func itemOf(record *Change) item { return item{firstBytes(record.Key), record} }
 
-func firstBytes[K string | []byte](key K) uint64 {
+func firstBytes(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
 	var first [8]byte
 	copy(first[:], key)
 	return binary.BigEndian.Uint64(first[:])

@@ -29,17 +29,23 @@ type asking struct {
 func askingOf(client host.Addr, q *wire.Query) asking { return asking{client, q.Nonce, q.Ops[0].Name} }
 
 // waits reports whether a client's query is here already. A young round is not searched, since no client asks again so soon.
-func (g *Gatherer) waits(client host.Addr, q *wire.Query) bool {
-	isSame := func(other *wire.Query) bool {
-		return other != nil && other.Nonce == q.Nonce && other.Hash() == q.Hash()
+func (g *Gatherer) waits(client host.Addr, q *wire.Query, now time.Duration) bool {
+	key := askingOf(client, q)
+	isSame := func(other *wire.Query) bool { return other != nil && other.Hash() == q.Hash() }
+	isIn := func(round *readRound) bool { return now-round.sent > roundSlack && isSame(round.find(key)) }
+	return q.Nonce != wire.ID{} && (isSame(g.held.asked[key]) || slices.ContainsFunc(g.open, isIn))
+}
+
+// find indexes a round on first use. A search for each new read would make late rounds later.
+func (round *readRound) find(key asking) *wire.Query {
+	if round.asked == nil {
+		round.asked = make(map[asking]*wire.Query, len(round.reads))
+		for i := range round.reads {
+			read := &round.reads[i]
+			round.asked[askingOf(read.client, read.query)] = read.query
+		}
 	}
-	isIn := func(round *readRound) bool {
-		return g.Host.Elapsed()-round.sent > roundSlack &&
-			slices.ContainsFunc(round.reads, func(read waitingRead) bool {
-				return read.query.Nonce == q.Nonce && read.client == client && isSame(read.query)
-			})
-	}
-	return q.Nonce != wire.ID{} && (isSame(g.held.asked[askingOf(client, q)]) || slices.ContainsFunc(g.open, isIn))
+	return round.asked[key]
 }
 
 // backlogged reports whether an app has its part of the queue. A burst that has only just come is no backlog.

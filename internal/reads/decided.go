@@ -47,5 +47,5 @@ func (x *resolutions) add(entries []wire.Entry, bodyOf func(n int, t *wire.Txn) 
 func (s *Server) view(base *blocklog.Block, entries []wire.Entry) *txn.View {
 	known := &resolutions{blocks: s.Log.Pending(), entries: entries}
 	at := txn.Context{Arc: s.Cohort.Arc.Arc, Rules: s.Cohort.Rules, Height: base.Height + 1, Time: base.Time, Clocks: txn.Loosest(wire.TimeOf(s.Host.Now()))}
-	return &txn.View{State: s.Log.StateAfter(base), At: at, Find: known.find}
+	return &txn.View{State: s.Log.StateAfter(base), At: at, Find: known.find, Unnamed: true}
 }

@@ -21,30 +21,43 @@ const (
 type herd struct {
 	since   time.Duration
 	clients []host.Addr
+	// first is the query that began it. Most herds get no other reader, and have no nonces or queries.
+	first   *wire.Query
 	nonces  []wire.ID
 	queries []wire.Hash
-	// tree is made for its first round, after which none may join.
+	// tree is made for its first round.
 	tree merkle.Tree
 }
 
 // herdKey is the same for queries that differ only in their nonce.
-func herdKey(q *wire.Query) wire.Hash {
-	bare := *q
-	bare.Nonce = wire.ID{}
-	return bare.Hash()
+type herdKey struct {
+	app   wire.ID
+	first wire.Name
+	// rest is 0 for a plain get, which is then spared a hash.
+	amount int64
+	rest   wire.Hash
 }
 
-// join reports whether a query can share a waiting read. If not, it gives the herd that the query begins.
-// One client's equal gets are left to its courier, which shares them.
-func (g *Gatherer) join(client host.Addr, q *wire.Query) (begun *herd, joined bool) {
-	key, now := herdKey(q), g.Host.Elapsed()
-	h := g.herds[key]
-	if joined = h != nil && h.clients[0] != client && h.tree == nil && len(h.clients) < maxHerd && now-h.since < roundSlack; !joined {
-		h = &herd{since: now}
-		g.herds[key] = h
+func herdKeyOf(q *wire.Query) herdKey {
+	key := herdKey{app: q.App, first: q.Ops[0].Name, amount: q.Ops[0].Amount}
+	if !q.IsPlainGet() {
+		bare := *q
+		bare.Nonce = wire.ID{}
+		key.rest = bare.Hash()
+	}
+	return key
+}
+
+// join reports whether a query can share a waiting read. One client's equal gets are left to its courier, which shares them.
+func (h *herd) join(client host.Addr, q *wire.Query, now time.Duration) bool {
+	if h == nil || h.clients[0] == client || h.tree != nil || len(h.clients) >= maxHerd || now-h.since >= roundSlack {
+		return false
+	}
+	if h.queries == nil {
+		h.nonces, h.queries = []wire.ID{h.first.Nonce}, []wire.Hash{h.first.Hash()}
 	}
 	h.clients, h.nonces, h.queries = append(h.clients, client), append(h.nonces, q.Nonce), append(h.queries, q.Hash())
-	return h, joined
+	return true
 }
 
 // disband follows an answer that has turned out large. Each copy of it needs room in the window, so the other readers wait on their own.
@@ -68,10 +81,10 @@ func (h *herd) others() int {
 // asked is the query that a read's round has.
 func (read *waitingRead) asked() wire.Query {
 	q, h := *read.query, read.herd
-	if h != nil && h.tree == nil {
-		h.tree = merkle.New(h.queries)
-	}
 	if h.others() > 0 {
+		if h.tree == nil {
+			h.tree = merkle.New(h.queries)
+		}
 		q.Nonce = wire.SharedNonce(h.tree.Root())
 	}
 	return q

@@ -66,7 +66,12 @@ func (g *Gatherer) mayWait(q *wire.Query, slow bool) bool {
 }
 
 func newWaitingRead(client host.Addr, query *wire.Query, messageBytes int, now time.Duration) waitingRead {
-	return waitingRead{query: wire.Own(query, messageBytes), client: client, since: now, bytes: query.Msgsize() + readBytes}
+	if query.IsPlainGet() { // as wire.Own, for a fifth of the time
+		query = &wire.Query{App: query.App, Nonce: query.Nonce, Ops: []wire.Op{{Kind: wire.OpGet, Name: query.Ops[0].Name, Amount: query.Ops[0].Amount}}}
+	} else {
+		query = wire.Own(query, messageBytes)
+	}
+	return waitingRead{query: query, client: client, since: now, bytes: query.Msgsize() + readBytes}
 }
 
 // Held is the memory that waiting reads take: one app's, and all.

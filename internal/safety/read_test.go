@@ -62,8 +62,9 @@ func TestAReadSignsTheAnswerToItsOwnQuery(t *testing.T) {
 	vote := &wire.ReadVote{Cohort: w.ID, Block: w.ID, Answers: merkle.New([]wire.Hash{answer.Hash()}).Root(), Count: 1}
 	require.True(t, w.signed(w.Trust.Digest(lineage.PurposeRead, vote), *signature), "a committed block needs no sync")
 
-	_, err = w.SignReads(w.state(nil), 0, queries, []wire.Answer{{}}, ignore)
-	require.Error(t, err)
+	signed, err := w.SignReads(w.state(nil), 0, queries, []wire.Answer{{Query: wire.Hash{1}}}, ignore)
+	require.NoError(t, err)
+	require.Equal(t, *vote, signed.Vote, "whichever query the caller names")
 	_, err = w.SignReads(w.state(nil), 0, queries, []wire.Answer{answer, {}}, ignore)
 	require.Error(t, err)
 }

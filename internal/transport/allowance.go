@@ -51,6 +51,7 @@ func (l *Loop) spend(by source, from host.Sender, m wire.Message) {
 // chargeSince never leaves a debt of over two bursts, or one pause of the process would long be held against a peer.
 func (l *Loop) chargeSince(began time.Duration, by source) {
 	now := l.Elapsed()
+	l.requests.earn(by, now-began)
 	l.allowances[by] = min(max(l.allowances[by], began)+(now-began)*100/by.allowance.percent, now+2*by.allowance.lead())
 }
 

@@ -72,3 +72,53 @@ func TestAPeersCostlyMessagesHoldUpNoVoterAndNoApp(t *testing.T) {
 		})
 	}
 }
+
+// Three arcs send blocks as fast as they get votes, and an app asks for a fifth of the time.
+func TestOtherArcsLongBlocksLeaveRequestsTheirTime(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, app := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false)
+		coordinators := []*machine{n.add(wire.RolePeer, true), n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)}
+		voter := &votingPeer{slowPeer: slowPeer{began: time.Now(), waits: map[wire.Key][]time.Duration{}}, Loop: peer.Loop}
+		peer.Call(func() {
+			peer.machine = voter
+			peer.config.Awaits = func(wire.Key, wire.Message) bool { return true }
+		})
+		for _, c := range coordinators {
+			c.Call(func() {
+				c.machine = proposingPeer{c.Loop}
+				for range 2 {
+					c.Send(peer.at(), &wire.Which{})
+				}
+			})
+		}
+		const ticks = 1000
+		for range ticks {
+			now := time.Since(voter.began)
+			app.Post(func() { app.Send(peer.at(), &wire.Read{Position: ring.Position(now)}) })
+			time.Sleep(5 * time.Millisecond)
+		}
+		peer.Close()
+		require.Greater(t, len(voter.waits[app.self.ID]), ticks*8/10)
+	})
+}
+
+// votingPeer takes 20 ms over a block, which a proposingPeer then follows with another.
+type votingPeer struct {
+	slowPeer
+	*Loop
+}
+
+func (p *votingPeer) Receive(from host.Sender, m wire.Message) {
+	if _, ok := m.(*wire.Which); !ok {
+		p.slowPeer.Receive(from, m)
+		return
+	}
+	time.Sleep(20 * time.Millisecond)
+	p.Send(from.Addr, &wire.Which{})
+}
+
+type proposingPeer struct{ *Loop }
+
+func (p proposingPeer) Receive(from host.Sender, _ wire.Message) { p.Send(from.Addr, &wire.Which{}) }
+func (proposingPeer) LinkDown(wire.Key)                          {}

@@ -81,6 +81,9 @@ type requests struct {
 	bySource map[source]*asker
 	turns    []*asker
 	bytes    int
+	// earned is their share of this turn, and lastSlow the source that last added to it.
+	earned   time.Duration
+	lastSlow source
 }
 
 // receive passes a message to the machine, at once unless it is a request or past a peer's allowance. A waiting request does not stop
@@ -155,9 +158,19 @@ func (all *requests) take(q *passQueue, newest bool) (r request) {
 	return r
 }
 
+// earn gives requests half as long as peers' slow messages take, unless those are all one peer's. With a fixed time, a coordinator that
+// votes in other busy arcs would take in less than its own can run, and its clients' oldest requests would wait until they were dropped.
+func (all *requests) earn(by source, took time.Duration) {
+	if took > cardShare && by != all.lastSlow {
+		all.lastSlow, all.earned = by, all.earned+took/2
+	}
+}
+
 func (l *Loop) serveRequests() {
 	all := &l.requests
-	for began := l.Elapsed(); len(all.turns) > 0 && l.Elapsed()-began < requestShare; {
+	share := min(max(requestShare, all.earned), backlogAfter)
+	all.earned = 0
+	for began := l.Elapsed(); len(all.turns) > 0 && l.Elapsed()-began < share; {
 		a := all.turns[0]
 		all.turns[0], all.turns = nil, all.turns[1:]
 		l.serve(a)

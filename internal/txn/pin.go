@@ -63,12 +63,13 @@ func ended(pin wire.Pin) bool { return pin.Phase == wire.PinEnded }
 
 // pinsOf reads past the meter, as usageOf does.
 func (b *block) pinsOf(app wire.ID) *pins {
+	if all := b.pinsByApp[app]; all != nil {
+		return all
+	}
 	if b.pinsByApp == nil {
 		b.pinsByApp = map[wire.ID]*pins{}
 	}
-	if b.pinsByApp[app] == nil {
-		b.pinsByApp[app] = loadPins(b.layer.Layer, b.Arc, app)
-	}
+	b.pinsByApp[app] = loadPins(b.layer.Layer, b.Arc, app)
 	return b.pinsByApp[app]
 }
 

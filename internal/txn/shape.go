@@ -32,7 +32,7 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 	}
 	for _, op := range ops {
 		op.Label, op.Value, op.Apart = nil, nil, 0
-		if !fingerprints && op.Kind != wire.OpAdd {
+		if !fingerprints && hasFingerprint(op) {
 			op.Amount = 0
 		}
 		buf, _ = op.MarshalMsg(buf) // an op always encodes
@@ -40,11 +40,12 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 	return buf
 }
 
-// outline is never 0, which marks a memo of rules 3 or 4.
-func (p *part) outline() uint64 {
-	shape := p.shape(false)
-	return binary.BigEndian.Uint64(shape[:]) | 1
-}
+func hasFingerprint(op wire.Op) bool { return op.Kind != wire.OpAdd && op.Amount != 0 }
+
+func (p *part) outline() uint64 { return outlineOf(p.shape(false)) }
+
+// outlineOf is never 0, which marks a memo of rules 3 or 4.
+func outlineOf(shape wire.ID) uint64 { return binary.BigEndian.Uint64(shape[:]) | 1 }
 
 // secret is the Note of the request's values. A record has none.
 func (p *part) secret() uint64 {

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:ignore Blob Arc
+//msgp:ignore Blob Arc Hash Key Signature ID
 
 // Hash is a SHA-256 digest.
 type Hash [32]byte
@@ -106,3 +106,30 @@ func (a *Arc) UnmarshalMsg(data []byte) ([]byte, error) {
 
 // Msgsize implements msgp.Sizer.
 func (Arc) Msgsize() int { return msgp.Uint64Size }
+
+// These are encoded as any bytes are. They are most of the fields of most records, so they are written to be inlined.
+
+const shortBytes = 0xc4
+
+func appendFixed(buf, fixed []byte) ([]byte, error) {
+	return append(append(buf, shortBytes, byte(len(fixed))), fixed...), nil
+}
+
+// fixedSize is far too much, but the results of stored blocks depend on it.
+func fixedSize(bytes int) int { return msgp.ArrayHeaderSize + bytes*msgp.ByteSize }
+
+// MarshalMsg, UnmarshalMsg and Msgsize implement Record.
+func (h *Hash) MarshalMsg(buf []byte) ([]byte, error)      { return appendFixed(buf, h[:]) }
+func (k *Key) MarshalMsg(buf []byte) ([]byte, error)       { return appendFixed(buf, k[:]) }
+func (s *Signature) MarshalMsg(buf []byte) ([]byte, error) { return appendFixed(buf, s[:]) }
+func (i *ID) MarshalMsg(buf []byte) ([]byte, error)        { return appendFixed(buf, i[:]) }
+
+func (h *Hash) UnmarshalMsg(data []byte) ([]byte, error)      { return msgp.ReadExactBytes(data, h[:]) }
+func (k *Key) UnmarshalMsg(data []byte) ([]byte, error)       { return msgp.ReadExactBytes(data, k[:]) }
+func (s *Signature) UnmarshalMsg(data []byte) ([]byte, error) { return msgp.ReadExactBytes(data, s[:]) }
+func (i *ID) UnmarshalMsg(data []byte) ([]byte, error)        { return msgp.ReadExactBytes(data, i[:]) }
+
+func (h *Hash) Msgsize() int      { return fixedSize(len(h)) }
+func (k *Key) Msgsize() int       { return fixedSize(len(k)) }
+func (s *Signature) Msgsize() int { return fixedSize(len(s)) }
+func (i *ID) Msgsize() int        { return fixedSize(len(i)) }

@@ -13,7 +13,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 11
 	o = append(o, 0x9b)
 	o, err = z.Round.MarshalMsg(o)

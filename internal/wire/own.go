@@ -9,7 +9,7 @@ func Own[T any, P interface {
 	*T
 	Record
 }](part P, messageBytes int) P {
-	if messageBytes <= 2*part.Msgsize()+ownSlack {
+	if messageBytes <= ownSlack || messageBytes <= 2*part.Msgsize()+ownSlack {
 		return part
 	}
 	if own := P(new(T)); Parse(Bytes(part), own) == nil {

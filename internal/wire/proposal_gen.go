@@ -13,7 +13,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 4
 	o = append(o, 0x94)
 	o, err = z.Cohort.MarshalMsg(o)
@@ -144,7 +144,7 @@ func (z *Ballot) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 6
 	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)
@@ -318,7 +318,7 @@ func (z *Proposal) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Reminder) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Cohort.MarshalMsg(o)
@@ -368,7 +368,7 @@ func (z *Reminder) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Timing) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Round.MarshalMsg(o)

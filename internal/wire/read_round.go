@@ -1,6 +1,7 @@
 package wire
 
 //go:generate go tool msgp -io=false -tests=false -unexported
+//go:generate gofmt -w -r "msgp.Require(b, z.Msgsize()) -> b" read_round_gen.go
 //msgp:limit arrays:65536
 //msgp:tuple ReadRound ReadBallot
 

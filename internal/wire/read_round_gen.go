@@ -13,7 +13,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadBallot) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 5
 	o = append(o, 0x95)
 	o, err = z.Cohort.MarshalMsg(o)
@@ -105,7 +105,7 @@ func (z *ReadBallot) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRound) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 6
 	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)

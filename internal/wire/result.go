@@ -3,6 +3,7 @@ package wire
 import "github.com/lanternfield/ringcohort/internal/ring"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
+//go:generate gofmt -w -r "msgp.Require(b, z.Msgsize()) -> b" result_gen.go
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
 //msgp:tuple Item OpResults Ticket Result Proven Receipt

@@ -14,7 +14,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID)
@@ -60,7 +60,7 @@ func (z *Item) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Kind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -88,7 +88,7 @@ func (z Kind) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z OpResults) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
 		o, err = z[za0001].MarshalMsg(o)
@@ -139,7 +139,7 @@ func (z OpResults) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Proven) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Result.MarshalMsg(o)
@@ -218,7 +218,7 @@ func (z *Proven) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Cert.MarshalMsg(o)
@@ -291,7 +291,7 @@ func (z *Receipt) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 12
 	o = append(o, 0x9c)
 	// array header, size 2
@@ -496,7 +496,7 @@ func (z *Result) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Body.MarshalMsg(o)
@@ -546,7 +546,7 @@ func (z *Ticket) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Verdict) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -574,7 +574,7 @@ func (z Verdict) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *listedFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 7
 	o = append(o, 0x97)
 	o, err = z.Name.MarshalMsg(o)
@@ -692,7 +692,7 @@ func (z *listedFields) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *opResultFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 13
 	o = append(o, 0x9d)
 	o = msgp.AppendUint16(o, z.Op)

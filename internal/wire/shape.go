@@ -90,13 +90,15 @@ func (s *shape) checkArray(data []byte, as *layout, depth int) ([]byte, error) {
 
 // plainSize is the length of a whole value of the commonest types, and otherwise 0.
 func plainSize(data []byte) int {
-	const null, no, yes, shortBytes = 0xc0, 0xc2, 0xc3, 0xc4
+	const null, no, yes, firstNumber, lastNumber = 0xc0, 0xc2, 0xc3, 0xcc, 0xd3
 	switch {
 	case len(data) < 2:
 	case data[0] < 0x80 || data[0] == null || data[0] == no || data[0] == yes:
 		return 1
 	case data[0] == shortBytes && 2+int(data[1]) <= len(data):
 		return 2 + int(data[1])
+	case data[0] >= firstNumber && data[0] <= lastNumber && len(data) > 8:
+		return 1 + 1<<(data[0]&3)
 	}
 	return 0
 }

@@ -3,6 +3,7 @@ package wire
 import "github.com/lanternfield/ringcohort/internal/ring"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
+//go:generate gofmt -w -r "msgp.Require(b, z.Msgsize()) -> b" state_gen.go
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
 //msgp:tuple Tally Lock Usage Overhead Upkeep Leap Recount ChangeLog

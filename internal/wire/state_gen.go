@@ -14,7 +14,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeLog) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Floor)
@@ -68,7 +68,7 @@ func (z *ChangeLog) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Leap) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.By.MarshalMsg(o)
@@ -118,7 +118,7 @@ func (z *Leap) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Lock) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 6
 	o = append(o, 0x96)
 	o, err = z.Body.MarshalMsg(o)
@@ -196,7 +196,7 @@ func (z *Lock) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Mode) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -224,7 +224,7 @@ func (z Mode) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Overhead) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, z.Depth)
@@ -278,7 +278,7 @@ func (z *Overhead) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recount) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, z.Depth)
@@ -324,7 +324,7 @@ func (z *Recount) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 6
 	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Bytes)
@@ -398,7 +398,7 @@ func (z *Tally) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Upkeep) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 4
 	o = append(o, 0x94)
 	o, err = z.Settled.MarshalMsg(o)
@@ -464,7 +464,7 @@ func (z *Upkeep) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Usage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, z.Depth)
@@ -506,7 +506,7 @@ func (z Usage) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 15
 	o = append(o, 0x9f)
 	o, err = z.Kind.MarshalMsg(o)
@@ -732,7 +732,7 @@ func (z *headFields) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 18
 	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Expires.MarshalMsg(o)
@@ -1013,7 +1013,7 @@ func (z *memoFields) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 9
 	o = append(o, 0x99)
 	o, err = z.Highest.MarshalMsg(o)

@@ -1,12 +1,9 @@
 package wire
 
-import (
-	"github.com/tinylib/msgp/msgp"
-
-	"github.com/lanternfield/ringcohort/internal/ring"
-)
+import "github.com/tinylib/msgp/msgp"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
+//go:generate gofmt -w -r "msgp.Require(b, z.Msgsize()) -> b" txn_gen.go
 //msgp:limit arrays:65536
 //msgp:tuple Name Check Word Entry
 //msgp:ignore Op Txn Signed
@@ -19,13 +16,6 @@ import (
 type Name struct {
 	Group ID
 	Key   ID
-}
-
-// Position is where an app's key lies on the ring.
-func (n Name) Position(app ID) ring.Position {
-	var both [32]byte
-	copy(both[copy(both[:], app[:]):], n.Group[:])
-	return ring.PositionOf(both[:])
 }
 
 // CheckKind says what a Check tests.

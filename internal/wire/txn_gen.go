@@ -13,7 +13,7 @@ const (
 
 // MarshalMsg implements msgp.Marshaler
 func (z Apart) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -41,7 +41,7 @@ func (z Apart) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Check) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
@@ -119,7 +119,7 @@ func (z *Check) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z CheckKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -147,7 +147,7 @@ func (z CheckKind) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Step))
@@ -230,7 +230,7 @@ func (z *Entry) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Hashes) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
 		o, err = z[za0001].MarshalMsg(o)
@@ -281,7 +281,7 @@ func (z Hashes) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Name) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Group.MarshalMsg(o)
@@ -331,7 +331,7 @@ func (z *Name) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z OpKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -359,7 +359,7 @@ func (z OpKind) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
@@ -387,7 +387,7 @@ func (z Step) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Word) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Body.MarshalMsg(o)
@@ -460,7 +460,7 @@ func (z *Word) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 14
 	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
@@ -712,7 +712,7 @@ func (z *opFields) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *signedFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 5
 	o = append(o, 0x95)
 	o, err = z.Grant.MarshalMsg(o)
@@ -928,7 +928,7 @@ func (z *signedFields) Msgsize() (s int) {
 
 // MarshalMsg implements msgp.Marshaler
 func (z *txnFields) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
+	o = b
 	// array header, size 9
 	o = append(o, 0x99)
 	o, err = z.App.MarshalMsg(o)

@@ -3,6 +3,9 @@
 // Records are MessagePack arrays with a fixed number of fields, so each has exactly one encoding
 // and can be hashed by encoding it again. A record that needs another field becomes a new kind
 // of message. Decoded messages are shared and must not be changed.
+//
+// A generated encoder first walks its whole record to make room, at every level. Pooled buffers have room already, so
+// go generate takes that out of the commonest records.
 package wire
 
 import (
@@ -156,6 +159,15 @@ func Sum(label string, r Record) Hash {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	return s.sum(label, r)
+}
+
+// SumAndBytes is Sum and Bytes, with one encoding.
+func SumAndBytes(label string, r Record) (Hash, []byte) {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	sum := s.sum(label, r)
+	_, record, _ := msgp.ReadStringZC(s.buf) // it has just been written
+	return sum, bytes.Clone(record)
 }
 
 // Bytes encodes a bare record into no more memory than it needs. Msgsize may be half as much again.

@@ -1,0 +1,175 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+)
+
+// table is changes that are found by hashing, and put in order only when that is needed.
+//
+// A voter looks each key up in several blocks' layers and then among what is staged, and most have it nowhere. All tables
+// share one hash, so that is worked out once, and a miss reads one slot. With Go's maps, this took a twelfth of a voter's time.
+type table struct {
+	// slots is at most half full. Each has a hash above one more than an index, or is 0.
+	slots   []uint64
+	changes []Change
+	hashes  []uint32
+	// keys is where the next keys are copied to.
+	keys []byte
+	// sorted ranks the changes that were there at the last call of order.
+	sorted []rank
+}
+
+// rank stands for a change in a sorted list. Keys differ early, so their first bytes settle nearly
+// every comparison without a look at the key itself.
+type rank struct {
+	first uint64
+	index int
+}
+
+const leastKeysBytes, mostKeysBytes = 256, 32 << 10
+
+// tableSeed keeps senders from choosing keys that collide. No order depends on it.
+var tableSeed = maphash.MakeSeed()
+
+func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(tableSeed, key)) }
+
+// probe gives a key's slot, which is empty if the key is not there.
+func (t *table) probe(key []byte, hash uint32) *uint64 {
+	for i := hash; ; i++ {
+		slot := &t.slots[i&uint32(len(t.slots)-1)]
+		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(t.changes[uint32(*slot)-1].Key, key) {
+			return slot
+		}
+	}
+}
+
+func (t *table) find(key []byte, hash uint32) (value []byte, known bool) {
+	if len(t.changes) > 0 {
+		if slot := *t.probe(key, hash); slot != 0 {
+			return t.changes[uint32(slot)-1].Value, true
+		}
+	}
+	return nil, false
+}
+
+// reserve makes room for so many changes in all.
+func (t *table) reserve(count int) {
+	if 2*count <= len(t.slots) {
+		return
+	}
+	t.changes, t.hashes = slices.Grow(t.changes, count-len(t.changes)), slices.Grow(t.hashes, count-len(t.hashes))
+	t.slots = make([]uint64, max(2<<bits.Len(uint(count-1)), 16))
+	for i, hash := range t.hashes {
+		*t.probe(t.changes[i].Key, hash) = uint64(hash)<<32 | uint64(i+1)
+	}
+}
+
+// set copies a new key, and gives how many more bytes of keys and values the table has.
+func (t *table) set(key []byte, hash uint32, value []byte) (growth int) {
+	t.reserve(len(t.changes) + 1)
+	slot := t.probe(key, hash)
+	if *slot != 0 {
+		change := &t.changes[uint32(*slot)-1]
+		growth, change.Value = len(value)-len(change.Value), value
+		return growth
+	}
+	if len(key) > cap(t.keys)-len(t.keys) {
+		t.keys = make([]byte, 0, max(min(2*cap(t.keys), mostKeysBytes), leastKeysBytes, len(key)))
+	}
+	t.keys = append(t.keys, key...)
+	t.changes, t.hashes = append(t.changes, Change{slices.Clip(t.keys[len(t.keys)-len(key):]), value}), append(t.hashes, hash)
+	*slot = uint64(hash)<<32 | uint64(len(t.changes))
+	return len(key) + len(value)
+}
+
+func (t *table) absorb(other *table) (growth int) {
+	for i, change := range other.changes {
+		growth += t.set(change.Key, other.hashes[i], change.Value)
+	}
+	return growth
+}
+
+func (t *table) compare(a, b rank) int {
+	if a.first != b.first {
+		return cmp.Compare(a.first, b.first)
+	}
+	return bytes.Compare(t.changes[a.index].Key, t.changes[b.index].Key)
+}
+
+// sort orders keys that agree on so many bytes, eight bytes at a time. A hot key's request ids agree on 26.
+func (t *table) sort(ranks []rank, agreed int) {
+	const few, longestKey = 8, 128
+	for i := range ranks {
+		key := t.changes[ranks[i].index].Key
+		ranks[i].first = firstBytes(key[min(agreed, len(key)):])
+	}
+	if len(ranks) <= few || agreed > longestKey {
+		slices.SortFunc(ranks, t.compare)
+		return
+	}
+	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Compare(a.first, b.first) })
+	for len(ranks) > 1 {
+		first, ties := ranks[0].first, 1
+		for ties < len(ranks) && ranks[ties].first == first {
+			ties++
+		}
+		if ties > 1 {
+			t.sort(ranks[:ties], agreed+8)
+			for i := range ties {
+				ranks[i].first = first
+			}
+		}
+		ranks = ranks[ties:]
+	}
+}
+
+// order sorts the new changes, and merges them with the rest from the back.
+func (t *table) order() []rank {
+	old := len(t.sorted)
+	fresh := make([]rank, len(t.changes)-old)
+	for i := range fresh {
+		fresh[i].index = old + i
+	}
+	t.sort(fresh, 0)
+	t.sorted = append(t.sorted, fresh...)
+	for i, r := range slices.Backward(fresh) {
+		near := 1 // its place is most likely close to the last one's
+		for near < old && t.compare(t.sorted[old-near], r) > 0 {
+			near *= 2
+		}
+		from := max(old-near, 0)
+		at, _ := slices.BinarySearchFunc(t.sorted[from:old-min(near/2, old)], r, t.compare)
+		at += from
+		copy(t.sorted[at+i+1:], t.sorted[at:old])
+		t.sorted[at+i], old = r, at
+	}
+	return t.sorted
+}
+
+// from gives the changes of a range, one for each call.
+func (t *table) from(within Range) func() (Change, bool) {
+	ranks := t.order()
+	byKey := func(r rank, key []byte) int { return bytes.Compare(t.changes[r.index].Key, key) }
+	start, _ := slices.BinarySearchFunc(ranks, within.Start, byKey)
+	end, _ := slices.BinarySearchFunc(ranks, within.End, byKey)
+	return within.each(start, end, func(i int) Change { return t.changes[ranks[i].index] })
+}
+
+// inOrder lists them all. A store goes through the keys several times, so they are laid out in that order too.
+func (t *table) inOrder() []Change {
+	changes, size := make([]Change, len(t.changes)), 0
+	for i, r := range t.order() {
+		changes[i] = t.changes[r.index]
+		size += len(changes[i].Key)
+	}
+	keys := make([]byte, 0, size)
+	for i, change := range changes {
+		keys = append(keys, change.Key...)
+		changes[i].Key = slices.Clip(keys[len(keys)-len(change.Key):])
+	}
+	return changes
+}
