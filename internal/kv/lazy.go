@@ -25,12 +25,13 @@ type Lazy struct {
 	bytes, limit int
 	// lastCount is how many changes were last written together, as a guess at the next number.
 	lastCount int
+	clock     host.Clock
 	alarm     *host.Alarm
 }
 
 // NewLazy lets up to limitBytes wait above a disk.
 func NewLazy(h host.Host, disk Disk, limitBytes int) *Lazy {
-	l := &Lazy{Disk: disk, limit: limitBytes}
+	l := &Lazy{Disk: disk, limit: limitBytes, clock: h}
 	l.alarm = host.NewAlarm(h, l.settle)
 	return l
 }
@@ -41,7 +42,11 @@ func (l *Lazy) Staging() bool { return len(l.staged.changes) > 0 }
 // Stage makes a layer's changes visible at once. They reach the disk together, and in order with
 // those of Write and Stage, but AfterSync does not wait for them.
 func (l *Lazy) Stage(layer *Layer) {
-	l.staged.reserve(l.lastCount)
+	if !l.Staging() && l.limit > 0 {
+		// An arc's voters stage the same changes. If they all wrote them at the same block, it would wait for that.
+		l.bytes = int(l.clock.Elapsed() % time.Duration(l.limit/2+1))
+		l.staged.reserve(l.lastCount)
+	}
 	if l.bytes += l.staged.absorb(&layer.own); l.bytes+len(l.staged.changes)*changeBytes > l.limit {
 		l.settle()
 	} else {
