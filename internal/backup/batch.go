@@ -40,7 +40,7 @@ type batcher struct {
 	// arcs is nil if keys must go alone.
 	arcs snapshot.Client
 	// together reports false, and no error, if it has changed nothing. It may be nil.
-	together func(context.Context, []staged) (bool, error)
+	together func(context.Context, *lane, []staged) (bool, error)
 	alone    func(context.Context, staged) error
 
 	flight flight
@@ -49,15 +49,23 @@ type batcher struct {
 	stopped atomic.Bool
 }
 
+// lane is what the batches of one arc share.
+type lane struct {
+	depth uint8
+	keys  *window
+	// absence is what the last read found of a key, if all of its batch were absent from this very arc.
+	absence atomic.Pointer[ringcohort.Result]
+}
+
 func (b *batcher) run(ctx context.Context) error {
 	b.flight, ctx = newFlight(ctx)
 	b.lanes = semaphore.NewWeighted(lanesAtOnce)
-	b.flight.Go(func() error { return b.lane(ctx, ring.Arc{}, nil) })
+	b.flight.Go(func() error { return b.drive(ctx, ring.Arc{}, nil) })
 	return b.flight.Wait()
 }
 
-// lane goes through a span's rows from a key of the table on. It keeps the arc of the first, and hands later ones on.
-func (b *batcher) lane(ctx context.Context, span ring.Arc, from []byte) error {
+// drive goes through a span's rows from a key of the table on. It keeps the arc of the first, and hands later ones on.
+func (b *batcher) drive(ctx context.Context, span ring.Arc, from []byte) error {
 	if b.lanes.Acquire(ctx, 1) != nil {
 		return interrupted(ctx)
 	}
@@ -65,6 +73,7 @@ func (b *batcher) lane(ctx context.Context, span ring.Arc, from []byte) error {
 	// A write that times out ends an import, and what a coordinator's uplink carries is not known beforehand.
 	// So an arc begins with as many keys as would go singly.
 	keys, room := newWindow(workers, flightBytes/keyWeight), semaphore.NewWeighted(flightBytes)
+	own := &lane{depth: span.Depth, keys: keys}
 	for batches := 0; !b.stopped.Load(); batches++ {
 		rows, err := b.stage.next(span, from, int(min(keys.size(), ringcohort.MaxTxnKeys)))
 		if err != nil || len(rows) == 0 {
@@ -79,9 +88,12 @@ func (b *batcher) lane(ctx context.Context, span ring.Arc, from []byte) error {
 			for ; span.Depth < arc.Depth; span = ring.ArcAt(first, span.Depth+1) {
 				if later, from := span.Halves()[1], from; !later.Contains(first) {
 					b.flight.widen()
-					b.flight.Go(func() error { return b.lane(ctx, later, from) })
+					b.flight.Go(func() error { return b.drive(ctx, later, from) })
 				}
 			}
+		}
+		if own.depth != span.Depth {
+			own = &lane{depth: span.Depth, keys: keys}
 		}
 		batch, large, last := b.cut(span, rows)
 		from = append(last.key(), 0)
@@ -93,9 +105,10 @@ func (b *batcher) lane(ctx context.Context, span ring.Arc, from []byte) error {
 		if share = min(share, flightBytes); room.Acquire(ctx, share) != nil {
 			break
 		}
+		in := own
 		b.flight.Go(func() error {
 			defer room.Release(share)
-			return b.send(ctx, batch, weight, keys)
+			return b.send(ctx, in, batch, weight)
 		})
 	}
 	return interrupted(ctx)
@@ -120,14 +133,14 @@ func (b *batcher) cut(span ring.Arc, rows []staged) (batch, large []staged, last
 	return batch, large, last
 }
 
-func (b *batcher) send(ctx context.Context, batch []staged, weight int64, keys *window) (err error) {
+func (b *batcher) send(ctx context.Context, in *lane, batch []staged, weight int64) (err error) {
 	settled := false
 	if len(batch) > 1 {
 		err = b.flight.do(ctx, weight, func() (err error) {
 			if settled = b.stopped.Load(); !settled {
 				began := time.Now()
-				settled, err = b.together(ctx, batch)
-				keys.note(int64(len(batch)), time.Since(began))
+				settled, err = b.together(ctx, in, batch)
+				in.keys.note(int64(len(batch)), time.Since(began))
 			}
 			return err
 		})

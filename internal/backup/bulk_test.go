@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
@@ -195,4 +199,66 @@ func TestASpoolIsSortedAsAMapIs(t *testing.T) {
 		}))
 		require.Empty(t, keys)
 	}
+}
+
+// The lane is sure by then that the arc has none of the file's keys.
+func TestABatchThatWasNotReadOverwritesNothing(t *testing.T) {
+	_, db := ledger(t, 0)
+	var mu sync.Mutex
+	var made string
+	read := map[string]bool{}
+	client := &watched{Client: db, before: func(sent ringcohort.Txn) (err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if key := sent.Ops[0].Key; !sent.Writes() {
+			read[key] = true
+		} else if !read[key] && made == "" {
+			made = key
+			_, err = db.Add(t.Context(), made, 7)
+		}
+		return err
+	}}
+	report := mustImport(t, Import{Client: client}, accounts(2000))
+	require.Equal(t, Imported{Written: 1999, Kept: []string{made}, OthersKnown: true}, report)
+	require.EqualValues(t, 199_907, money(t, exportRing(t, db)))
+}
+
+func TestAStageOnDiskGivesEachKeyOnceInTheRingsOrder(t *testing.T) {
+	const keys = 60_000
+	s, err := newStage(func(key string) ring.Position { return ring.PositionOf([]byte(key[:len(key)-1])) })
+	require.NoError(t, err)
+	defer s.close()
+	for i := range keys {
+		require.NoError(t, s.doom(fmt.Sprint("key", i), uint64(i)))
+	}
+	require.NoError(t, cmp.Or(s.seal(), s.db.Flush()))
+	var report Imported
+	var last staged
+	for _, span := range ring.Divide(2) {
+		for from := []byte(nil); ; from = append(last.key(), 0) {
+			rows, err := s.next(span, from, 100)
+			if require.NoError(t, err); len(rows) == 0 {
+				break
+			}
+			for _, row := range rows {
+				key, err := s.text(row)
+				require.NoError(t, err)
+				require.True(t, string(key) == fmt.Sprint("key", row.number) && span.Contains(row.slot.position()) && bytes.Compare(last.key(), row.key()) < 0)
+				report.count(string(key), kept)
+				last = row
+			}
+		}
+	}
+	require.Equal(t, []int{reportedKeys, keys - reportedKeys}, []int{len(report.Kept), report.MoreKept})
+}
+
+func TestAnImportWithNoRoomForItsTableSaysSoAndChangesNothing(t *testing.T) {
+	var file strings.Builder
+	for i := range 100_000 {
+		fmt.Fprintf(&file, `{"key":"%d","number":1}`+"\n", i)
+	}
+	m, gone := &wholetest.Memory{}, filepath.Join(t.TempDir(), "gone")
+	_, err := Import{Client: m, Progress: quiet, Phases: func(string) { t.Setenv("TMPDIR", gone) }}.Run(t.Context(), strings.NewReader(file.String()+strings.ReplaceAll(file.String(), `":"`, `":"b`)+strings.ReplaceAll(file.String(), `":"`, `":"c`)))
+	require.ErrorContains(t, err, "nothing was imported: cannot make a working file")
+	require.Empty(t, m.Keys())
 }

@@ -31,7 +31,7 @@ func (m Import) deleteAll(ctx context.Context, doomed *stage, unreadable []ringc
 		return ringcohort.Op{Kind: ringcohort.OpDelete, Key: string(key)}, err
 	}
 	b := &batcher{stage: doomed, arcs: m.arcs}
-	b.together = func(ctx context.Context, rows []staged) (bool, error) {
+	b.together = func(ctx context.Context, _ *lane, rows []staged) (bool, error) {
 		var write ringcohort.Txn
 		for _, row := range rows {
 			op, err := deleteOf(row)

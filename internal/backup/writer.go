@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
 // writer is one pass of an import over its file.
@@ -76,23 +78,38 @@ func (w *writer) writeOne(ctx context.Context, row staged) error {
 	return w.settle(entries, []fate{outcome}, err)
 }
 
-func (w *writer) writeBatch(ctx context.Context, rows []staged) (bool, error) {
+// writeBatch reads nothing while the arc's keys have all been absent. Its checks hold only if these are too.
+func (w *writer) writeBatch(ctx context.Context, in *lane, rows []staged) (bool, error) {
 	batch, err := w.load(rows...)
 	if len(batch) == 0 {
 		return true, err
 	}
-	var read, write ringcohort.Txn
+	if absence := in.absence.Load(); absence != nil && !w.makeRoom {
+		if settled, err := w.writeOver(ctx, batch, slices.Repeat([]ringcohort.Result{*absence}, len(batch))); settled {
+			return true, err
+		}
+	}
+	var read ringcohort.Txn
 	for _, e := range batch {
 		// A list that is longer than the file's differs from it.
 		read.Ops = append(read.Ops, ringcohort.Op{Kind: ringcohort.OpGet, Key: e.key, Limit: len(e.want.Items) + 1, Mark: true})
 	}
+	in.absence.Store(nil)
 	reply, err := w.impatient.Do(ctx, read)
 	if err != nil {
 		return false, nil //nolint:nilerr // a key that is unreadable, denied or too large must not stop the others
 	}
+	if first := reply.Results[0]; txn.DepthOfMark(first.Mark) == in.depth && !slices.ContainsFunc(reply.Results, func(r ringcohort.Result) bool { return r.Found }) {
+		in.absence.Store(&first)
+	}
+	return w.writeOver(ctx, batch, reply.Results)
+}
+
+func (w *writer) writeOver(ctx context.Context, batch []*entry, found []ringcohort.Result) (bool, error) {
+	var write ringcohort.Txn
 	fates := make([]fate, len(batch))
 	for i, e := range batch {
-		have := reply.Results[i]
+		have := found[i]
 		if have.More && len(have.Items) <= len(e.want.Items) || client.UnreadableItem(have) != nil {
 			return false, nil
 		}

@@ -24,7 +24,7 @@ func (r *run) borrowerIn(arc ring.Arc) wire.ID {
 			return op.Name.Group
 		}
 	}
-	return nameAt(&r.txn, r.positions[slices.IndexFunc(r.positions, arc.Contains)]).Group
+	return namesAt(&r.txn)[r.positions[slices.IndexFunc(r.positions, arc.Contains)]].Group
 }
 
 // ahead is the parts that a search borrows beyond what is lacking.

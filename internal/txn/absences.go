@@ -41,11 +41,14 @@ func traceOf(name wire.Name) []byte {
 // mark has the arc's depth too, since the upper half of a split counts from 0.
 func (d deletions) mark(arc ring.Arc) uint64 { return d.count<<8 | uint64(arc.Depth) }
 
+// DepthOfMark is that of the arc which gave a mark. The mark serves for any of that arc's keys.
+func DepthOfMark(mark uint64) uint8 { return uint8(mark &^ afterOwnDelete) }
+
 // spared reports whether a key is known not to have been deleted since a mark.
 func (d deletions) spared(arc ring.Arc, name wire.Name, mark uint64) bool {
 	since := d.count - mark>>8
 	excused := mark&afterOwnDelete != 0
-	if uint8(mark&^afterOwnDelete) != arc.Depth || since > uint64(len(d.traces)/traceBytes) {
+	if DepthOfMark(mark) != arc.Depth || since > uint64(len(d.traces)/traceBytes) {
 		return false
 	}
 	for trace := range slices.Chunk(d.traces[len(d.traces)-int(since)*traceBytes:], traceBytes) {
