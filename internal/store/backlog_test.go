@@ -113,22 +113,29 @@ func TestNoMemoryLetsABacklogOutgrowTheWorkingRoom(t *testing.T) {
 	require.True(t, released.Load())
 }
 
+// The more that awaits deletion, the less often the store compacts. A compaction rewrites small values, and so leaves all of them
+// to await it. Large ones await it only once they are overwritten, and take twice the writes to show as much.
 func TestTablesThatAwaitDeletionCauseNoCompaction(t *testing.T) {
-	released, compactions := make(chan struct{}), 0
-	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".sst") {
-			<-released
+	for valueBytes, looks := range map[int]int{256: 20, 1 << 16: 40} {
+		released, compactions := make(chan struct{}), 0
+		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".sst") {
+				<-released
+			}
+			return nil
+		}))
+		s, err := Open(Config{Dir: "data", FS: nearlyFull{files}, Post: func(call func()) { call() }, Cramped: func(uint64) { compactions++ }})
+		require.NoError(t, err)
+		for i := range looks * lookBytes >> 16 {
+			changes := make([]kv.Change, 1<<16/valueBytes)
+			for j := range changes {
+				changes[j] = kv.Change{Key: fmt.Append(nil, "d", i%100, "/", j), Value: make([]byte, valueBytes)}
+			}
+			s.Write(changes)
 		}
-		return nil
-	}))
-	s, err := Open(Config{Dir: "data", FS: nearlyFull{files}, Post: func(call func()) { call() }, Cramped: func(uint64) { compactions++ }})
-	require.NoError(t, err)
-	const looks = 40
-	for i := range looks * lookBytes >> 16 {
-		s.Write([]kv.Change{{Key: fmt.Append(nil, "d", i%100), Value: make([]byte, 1<<16)}})
+		awaitSync(s)
+		close(released)
+		require.NoError(t, s.Close())
+		require.Less(t, compactions, looks*3/4, "values of %d bytes", valueBytes)
 	}
-	awaitSync(s)
-	close(released)
-	require.NoError(t, s.Close())
-	require.Less(t, compactions, looks*3/4)
 }
