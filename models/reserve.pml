@@ -3,13 +3,14 @@
  * one arc, and either may be killed. Another app takes whatever room the arc grants. Holders notice what is stored at any later
  * moment, but before an ask is ripe. A write may land whenever it likes, since it is judged by its block.
  *
- * Must hold: a run that has removed something is never refused room; the app keeps its room while it is incomplete; and
- * holders store no more than one write past their capacity.
+ * Must hold: a run that has removed something is never refused room; the app keeps its room while it is incomplete; no run
+ * writes once a later one has begun; and holders store no more than one write past their capacity.
  *
  * NOT_COUNTED   reserved room does not count as stored
  * NO_RIPENING   a large ask is granted before holders could have noticed it
  * NO_FENCE      a run's writes do not check that the reservation is still its own
  * ANY_END       a run ends a reservation that another has taken over
+ * RETAKES       a run that has been taken over, and has changed nothing, takes over again
  * END_ON_FAIL   a run that is refused ends the reservation which it found
  */
 
@@ -23,7 +24,7 @@
 #endif
 
 /* The app has junk, which a run deletes, and so many of the file's keys. */
-byte others, junk, restored, level, asked, owner;
+byte others, junk, restored, level, asked, owner, latest;
 bool isFull, noticed, incomplete;
 
 inline release() { owner = 0; level = 0; asked = 0 }
@@ -45,8 +46,11 @@ end:	do
 
 proctype import(byte me) {
 	bool made;
-	atomic { made = (owner == 0); owner = me };
+	atomic { made = (owner == 0); owner = me; latest = me };
 	atomic {
+#ifdef RETAKES
+		owner = me;
+#endif
 		if
 		:: owner != me -> goto stop
 		:: owner == me && MAX(level, junk + restored) >= FILE -> level = FILE; goto write
@@ -66,7 +70,7 @@ proctype import(byte me) {
 		fi
 	};
 write:	do
-	:: atomic { MINE && junk > 0 -> junk--; incomplete = true }
+	:: atomic { MINE && junk > 0 -> assert(latest == me); junk--; incomplete = true }
 	:: atomic { MINE && junk == 0 && restored < FILE -> assert(!isFull || restored < level); restored++ }
 	:: atomic { junk == 0 && restored == FILE -> incomplete = false; break }
 	:: atomic { MINE && restored == FILE && !incomplete -> restored--; incomplete = true } /* accounts go before they come back */

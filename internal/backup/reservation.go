@@ -63,6 +63,9 @@ func (r *reservation) step(ctx context.Context, span ring.Arc, step wire.Reserve
 		r.inherited.Store(true)
 		r.resumed.CompareAndSwap(false, got.Found>>32 == r.run>>32)
 	}
+	if err == nil && step == wire.ReserveKeep && r.replaces && got.Found != r.run {
+		err = errTakenOver
+	}
 	return got, err
 }
 
@@ -73,11 +76,23 @@ func (r *reservation) everywhere(ctx context.Context, step wire.ReserveStep) err
 	})
 }
 
-// take comes before the app is measured, so that no earlier run changes it afterwards.
-func (r *reservation) take(ctx context.Context) error {
+// take comes before the app is measured, so that no earlier run changes it afterwards. A run takes only once, or it could
+// wake from a pause and undo a later one. One that only empties the app goes on even if there is no room for this.
+func (r *reservation) take(ctx context.Context, empties bool) error {
 	r.begun.Store(true)
-	r.held.Store(true)
-	return r.everywhere(ctx, wire.ReserveTake)
+	err := r.everywhere(ctx, wire.ReserveTake)
+	if r.held.Store(err == nil); empties && errors.Is(err, ringcohort.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// confirm comes before the first change, since a later run may have come and gone while this one was still taking other arcs.
+func (r *reservation) confirm(ctx context.Context) error {
+	if !r.held.Load() {
+		return nil
+	}
+	return r.everywhere(ctx, wire.ReserveKeep)
 }
 
 // raise gets every arc's promise. The arcs that need time to give one take it together.
@@ -91,11 +106,7 @@ func (r *reservation) raise(ctx context.Context, loads []arcLoad) error {
 				slots <- struct{}{}
 				defer func() { <-slots }()
 				got, err := r.step(ctx, loads[i].Arc, step, levels)
-				switch {
-				case err != nil:
-				case r.replaces && got.Found != r.run:
-					err = errTakenOver
-				case got.Depth != loads[i].Arc.Depth:
+				if err == nil && got.Depth != loads[i].Arc.Depth {
 					err = errArcSplit
 				}
 				return got, err

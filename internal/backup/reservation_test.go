@@ -207,7 +207,7 @@ func TestRestoresAmongFullHolders(t *testing.T) {
 	})
 	t.Run("one that another overtakes keeps the accounts", func(t *testing.T) {
 		b, other := banks[1], errors.New("it never ran")
-		require.NoError(t, replace(t, overtaken(b.backups, ringcohort.OpDelete, func() { other = replace(t, b.backups, saved[1]) }), saved[1]))
+		require.ErrorContains(t, replace(t, overtaken(b.backups, ringcohort.OpDelete, func() { other = replace(t, b.backups, saved[1]) }), saved[1]), txn.TakenOver)
 		require.NoError(t, other)
 		require.True(t, saved[1] == b.text(t), "the first restore finished, and the second undid it")
 	})
@@ -246,6 +246,28 @@ func TestARestoreMovesItsQuotaBetweenArcsThatHaveFilledMeanwhile(t *testing.T) {
 	file := valueLines(groups[1], 15, 100_000)
 	require.NoError(t, replace(t, overtaken(db, ringcohort.OpDelete, func() { fill(t, r, 4<<20) }), file))
 	require.True(t, file == exportRing(t, db), "the app has other keys")
+}
+
+func TestAnImportThatWasTakenOverNeverComesBack(t *testing.T) {
+	t.Parallel()
+	r, wrong, right := peertest.Start(t, peertest.Config{}), valueLines("wrong", 20, 10), valueLines("right", 20, 10)
+	for _, phase := range []string{"compared", "deleted", "imported"} {
+		for _, files := range [][2]string{{wrong, right}, {"", right}, {wrong, ""}} {
+			if files[0] == "" && phase == "imported" { // it has nothing left to do
+				continue
+			}
+			db, want := appHolding(t, r, 0, valueLine("old", 1)), valueLine("old", 2)+files[1]
+			_, err := Import{Client: db, Replace: true, Edited: true, Progress: quiet, Phases: func(verb string) {
+				if verb == phase {
+					mustImport(t, Import{Client: db, Replace: true, Edited: true}, files[1])
+					_, err := db.Put(t.Context(), "old", []byte("xx"))
+					require.NoError(t, err)
+				}
+			}}.Run(t.Context(), strings.NewReader(files[0]))
+			require.ErrorContains(t, err, txn.TakenOver, phase)
+			require.Equal(t, want, exportRing(t, db), phase)
+		}
+	}
 }
 
 // Before the import and after it, the app uses under three quarters of its quota.

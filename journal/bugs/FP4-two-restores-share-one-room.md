@@ -14,4 +14,4 @@ Among full holders, if two runs of `import --replace` overlap in an app with mem
 
 **Test.** `TestRestoresAmongFullHolders` has two runs overlap, with lists and with accounts, among real full holders.
 
-**Cost.** Of two runs that overlap, the earlier ends with an error if it had changed anything.
+**Cost.** Of two runs that overlap, the earlier ends with an error. Two that begin together can both stop.
