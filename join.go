@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/members"
@@ -38,7 +39,9 @@ func Join(ctx context.Context, invitation string, options ...Option) (file *App,
 			txn.RequestID, txn.FirstSending = id, first && txn.RequestID == ""
 			return c.Do(ctx, txn)
 		}
-		file, err = c.members.Join(ctx)
+		if file, err = c.members.Join(ctx); err == nil && client.OnRingOf(file, guest).Unclaimed {
+			file, err = claim(ctx, file, id, options)
+		}
 		return err
 	}
 	if named.RequestID != "" {
@@ -49,7 +52,33 @@ func Join(ctx context.Context, invitation string, options ...Option) (file *App,
 	if err != nil {
 		return nil, err
 	}
-	return client.OnRingOf(file, guest), nil
+	return file, nil
+}
+
+func claim(ctx context.Context, issued *App, secret string, options []Option) (*App, error) {
+	var opened []*Client
+	defer func() {
+		for _, c := range opened {
+			c.Close()
+		}
+	}()
+	open := func(file *App) (*members.App, error) {
+		c, err := connect(file, "", append(slices.Clip(options), Remember("")))
+		if err != nil {
+			return nil, err
+		}
+		opened = append(opened, c)
+		return c.members, nil
+	}
+	first, err := open(issued)
+	if err != nil {
+		return nil, err
+	}
+	claimed, err := first.Claim(ctx, secret, open)
+	if err != nil {
+		return nil, err
+	}
+	return client.OnRingOf(claimed, issued), nil
 }
 
 // joinPath is empty if nothing is to be remembered.

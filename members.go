@@ -37,7 +37,14 @@ type (
 	//	BudgetBytes int64  for the history of its own payments, as in a Grant
 	Account = members.Account
 	// Member has a Name, an Address, its Grants and Accounts, and whether it was Removed. One whose entry a lost app file sealed is only Unreadable.
+	//
+	//	Role                string  of a place that was reserved
+	//	Waiting             bool    nobody has joined in it yet
+	//	KnownAs, AdmittedBy string  the name that an officer gave, and her address
+	//	Struck, Suspended   bool    a pass has been shut out, or all have; they keep its secrets until it is reset
 	Member = members.Member
+	// Role has a Name, and the Grants and Accounts that its newcomers begin with.
+	Role = members.Role
 	// Balance is an account's Address, Balance and CreditLimit.
 	Balance = members.Balance
 	// History has some Entries, oldest first, and whether there are More before them.
@@ -76,6 +83,9 @@ const (
 	// RightWrite may do anything to the group's keys.
 	RightWrite = client.RightWrite
 )
+
+// Officers is a group. Whoever has RightWrite there is an officer.
+const Officers = members.Officers
 
 // OpPay moves an Op's Amount of its Currency to the account of To. Its Value is the note. The owner gives From too.
 const OpPay = client.OpPay
@@ -125,6 +135,31 @@ func (c *Client) RemoveMember(ctx context.Context, name, group string) error {
 func (c *Client) ResetMember(ctx context.Context, name string, expires time.Duration) (Invitation, error) {
 	return c.members.Reset(ctx, name, expires)
 }
+
+// Reserve enrols some members in a role, for officers to admit, and gives the names that it drew. Their invitations expire
+// after so long, or with 0, after a year. Removing or resetting an officer removes all those who have not joined.
+func (c *Client) Reserve(ctx context.Context, role Role, count int, expires time.Duration) ([]string, error) {
+	return c.members.Reserve(ctx, role, count, expires)
+}
+
+// Admit has an officer take one of a role's invitations for a newcomer. For a week, the same name gives the same one.
+func (c *Client) Admit(ctx context.Context, role, name string) (Invitation, error) {
+	return c.members.Admit(ctx, role, name)
+}
+
+// Suspend has an officer shut out all the passes of the member at an address, until the owner resets it. After ErrOutcomeUnknown, call it again.
+func (c *Client) Suspend(ctx context.Context, member string) error {
+	return c.members.Suspend(ctx, member)
+}
+
+// Spare makes another file with this member's rights, for a second device or a safe place. It is senior to this one, and junior to earlier spares.
+func (c *Client) Spare(ctx context.Context) (*App, error) { return c.members.Spare(ctx) }
+
+// TakeOver is for a lost phone. It shuts out every pass that is junior to this one. After ErrOutcomeUnknown, call it again.
+func (c *Client) TakeOver(ctx context.Context) error { return c.members.TakeOver(ctx) }
+
+// Author has the owner write a value as a member's, who can then still change it. Give it the Author that the value had.
+func Author(address string) WriteOption { return func(t *Txn) { t.Ops[0].Author = address } }
 
 // Members lists the app's members by name, for its owner.
 func (c *Client) Members(ctx context.Context) ([]Member, error) { return c.members.Members(ctx) }

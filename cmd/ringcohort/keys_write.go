@@ -96,9 +96,10 @@ func (v verbatim) orStdin() ([]byte, error) {
 }
 
 type putCommand struct {
-	Key   verbatim `arg:"" help:"The key."`
-	Value verbatim `arg:"" help:"The value, or - to read it from standard input."`
-	TTL   ttl      `placeholder:"90s" help:"Have the key deleted after so long. Without this, it never expires."`
+	Key    verbatim `arg:"" help:"The key."`
+	Value  verbatim `arg:"" help:"The value, or - to read it from standard input."`
+	TTL    ttl      `placeholder:"90s" help:"Have the key deleted after so long. Without this, it never expires."`
+	Author verbatim `placeholder:"ADDRESS" help:"For the owner: write it as this member's, who can then still change it."`
 	versionFlag
 	writeFlags
 }
@@ -106,7 +107,7 @@ type putCommand struct {
 func (c *putCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
 		value, err := c.Value.orStdin()
-		return c.guard(ringcohort.Op{Kind: ringcohort.OpPut, Key: string(c.Key), Value: value, TTL: time.Duration(c.TTL)}), err
+		return c.guard(ringcohort.Op{Kind: ringcohort.OpPut, Key: string(c.Key), Value: value, TTL: time.Duration(c.TTL), Author: string(c.Author)}), err
 	})
 }
 

@@ -20,14 +20,19 @@ import (
 // memberCommands are for an app that was made with --members.
 type memberCommands struct {
 	Member struct {
-		Invite memberInviteCommand `cmd:"" help:"Add a member, and print a link that works once."`
-		Grant  memberGrantCommand  `cmd:"" help:"Give a member a right to a group."`
-		Remove memberRemoveCommand `cmd:"" help:"Take a member's rights away, and change the secrets that it had."`
-		Reset  memberResetCommand  `cmd:"" help:"Shut a lost phone out, and print a new invitation."`
-		List   memberListCommand   `cmd:"" help:"List the members, their rights and their accounts."`
-	} `cmd:"" group:"Members" help:"Manage an app's members, with its own file."`
-	Join    joinCommand `cmd:"" group:"Members" help:"Turn an invitation into a member's file."`
-	Account struct {
+		Invite  memberInviteCommand  `cmd:"" help:"Add a member, and print a link that works once."`
+		Grant   memberGrantCommand   `cmd:"" help:"Give a member a right to a group."`
+		Remove  memberRemoveCommand  `cmd:"" help:"Take a member's rights away, and change the secrets that it had."`
+		Reset   memberResetCommand   `cmd:"" help:"Shut a lost phone out, and print a new invitation."`
+		Reserve memberReserveCommand `cmd:"" help:"Enrol members in advance, for officers to admit."`
+		Admit   memberAdmitCommand   `cmd:"" help:"As an officer, print a reserved invitation for a newcomer."`
+		Suspend memberSuspendCommand `cmd:"" help:"As an officer, shut out all of a member's passes."`
+		List    memberListCommand    `cmd:"" help:"List the members, their rights and their accounts."`
+	} `cmd:"" group:"Members" help:"Manage an app's members, with its own file or an officer's."`
+	Join     joinCommand     `cmd:"" group:"Members" help:"Turn an invitation into a member's file."`
+	Spare    spareCommand    `cmd:"" group:"Members" help:"Make a member a second file, which can take over from this one."`
+	TakeOver takeOverCommand `cmd:"" group:"Members" help:"With a spare, shut out the passes that are junior to it."`
+	Account  struct {
 		Open  accountOpenCommand  `cmd:"" help:"Open a member's account at 0, or change its terms."`
 		Close accountCloseCommand `cmd:"" help:"Delete an account that is at 0, and its history."`
 		Trim  accountTrimCommand  `cmd:"" help:"Drop an account's oldest payments, which frees its budget."`
@@ -161,6 +166,7 @@ func (c *memberListCommand) Run(ctx context.Context) error {
 			if fmt.Fprintf(&text, "%s  %s", m.Address, m.Name); m.Removed {
 				text.WriteString(" (removed)")
 			}
+			text.WriteString(remarksOn(m))
 			for _, g := range m.Grants {
 				fmt.Fprintf(&text, "\n  %s %q, up to %d bytes", g.Right, g.Group, g.BudgetBytes)
 			}

@@ -138,3 +138,75 @@ func TestMembersFromTheCommandLineSurviveExportAndImport(t *testing.T) {
 	require.Contains(t, run("bo2", "get {board}list --json"), `"value":"milk","author":"`+ada)
 	intact("ada2", "bo2")
 }
+
+func TestOfficersAndSparesFromTheCommandLineSurviveRestores(t *testing.T) {
+	ring, dir := peertest.Start(t, peertest.Config{Depth: new(uint8(1))}), t.TempDir()
+	owner := ring.OwnerFile(t)
+	file := func(name string) string { return filepath.Join(dir, name) }
+	try := func(as, format string, args ...any) (string, int) {
+		t.Setenv("RINGCOHORT_APP", cmp.Or(map[string]string{"owner": owner}[as], file(as)))
+		return runKeyCommand(t, fmt.Sprintf(format, args...)+" --timeout 30s")
+	}
+	run := func(as, format string, args ...any) string {
+		t.Helper()
+		output, exit := try(as, format, args...)
+		require.Zero(t, exit, "%s: %s", format, output)
+		return output
+	}
+	join := func(name, invitation string) (address string) {
+		joined := run("", "join %s --out %s", regexp.MustCompile(`ringcohort:join#\S+`).FindString(invitation), file(name))
+		return regexp.MustCompile(`address (\w+)`).FindStringSubmatch(joined)[1]
+	}
+	run("owner", "member reserve member --count 2 --grant board=post --account hours=10")
+	bo := join("bo", run("owner", "member invite bo"))
+	run("owner", "account open bo --currency hours")
+	run("owner", "member grant bo --group ringcohort:officers --right write")
+	ada := join("phone", run("bo", "member admit ada --role member"))
+	only := func(works string) {
+		t.Helper()
+		for _, pass := range []string{"phone", "tablet"} {
+			for _, command := range []string{"put {board}ada hers", "pay " + bo + " 1 --currency hours"} {
+				output, exit := try(pass, "%s --json", command)
+				require.Equal(t, pass == works, exit == 0, "%s, %s: %s", pass, command, output)
+				require.Equal(t, pass != works, strings.Contains(output, "denied"), output)
+			}
+		}
+	}
+	run("phone", "spare --out %s", file("tablet"))
+	run("phone", "pay %s 1 --currency hours", bo)
+	run("bo", "pay %s 1 --currency hours", ada)
+	paid := regexp.MustCompile(`(?m)^\d+`).FindAllString(run("bo", "history --currency hours"), -1)
+	run("owner", "account trim bo --currency hours --item %s", paid[1])
+	run("owner", "export --out %s", file("before"))
+	run("tablet", "take-over")
+	only("tablet")
+	run("owner", "put {board}ada migrated --author %s", ada)
+	require.Contains(t, run("owner", "member list"), `(known as "ada") (has lost a pass`)
+	run("owner", "export --out %s", file("after"))
+
+	run("owner", "import %s --replace", file("before"))
+	only("tablet")
+	export, err := os.ReadFile(file("before"))
+	require.NoError(t, err)
+	require.NotContains(t, string(export), "ringcohort:join")
+	require.Contains(t, run("bo", "statement --currency hours --from 2020-01-01"), "trimmed")
+
+	t.Setenv("RINGCOHORT_APP", ring.OwnerFile(t)) // another app
+	for _, wrote := range []string{"wrote", "wrote 0 keys"} {
+		output, exit := runKeyCommand(t, "import "+file("after")+" --timeout 30s")
+		require.Zero(t, exit, output)
+		require.Contains(t, output, wrote)
+	}
+	output, _ := runKeyCommand(t, "member list --timeout 30s")
+	require.Contains(t, output, `(known as "ada") (has lost a pass`)
+
+	run("bo", "member suspend %s", ada)
+	run("owner", "import %s --replace", file("after"))
+	only("")
+
+	// A restore brings the last place's invitation back, though it has been used.
+	join("cy", run("bo", "member admit cy --role member"))
+	run("owner", "import %s --replace", file("after"))
+	output, _ = try("bo", "member admit di --role member --json")
+	require.Contains(t, output, "no place left")
+}

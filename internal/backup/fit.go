@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 
@@ -136,6 +137,15 @@ func (m Import) weighApp(ctx context.Context, f *fit) error {
 			l.file[stretch] += bytes
 		}
 	}
+	for member, list := range m.saved.Passes { // a new grant gets a copy
+		for _, group := range m.saved.Groups[member] {
+			if key := (client.Record{Kind: txn.RecordPasses, Of: group, Member: member}).Key(); !slices.Contains(m.live.Groups[member], group) {
+				_, bytes := m.footprintOf(key, ringcohort.Result{Kind: ringcohort.KindValue, Value: list})
+				l, stretch := f.loadAt(m.file.locate(key))
+				l.file[stretch] += bytes
+			}
+		}
+	}
 	return nil
 }
 
@@ -155,7 +165,7 @@ func (m Import) weighKey(f *fit, key string, have ringcohort.Result, row staged,
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	l, stretch := f.loadAt(at)
-	if !listed && (!m.Replace || isRecord && record.Kind == txn.RecordMember) {
+	if !listed && (!m.Replace || isRecord && (record.Kind == txn.RecordMember || record.Kind == txn.RecordPasses)) {
 		l.staying[stretch] += bytes
 		return nil
 	}

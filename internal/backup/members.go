@@ -31,13 +31,13 @@ type records struct {
 
 func newRecords() *records {
 	return &records{
-		members.Backup{Entries: map[string][]byte{}, Groups: map[wire.ShortID][]string{}, Ledgers: map[string]members.Ledger{}},
+		members.Backup{Entries: map[string][]byte{}, Groups: map[wire.ShortID][]string{}, Passes: map[wire.ShortID][]byte{}, Ledgers: map[string]members.Ledger{}},
 		map[string]ringcohort.Result{}, map[string]bool{},
 	}
 }
 
 func (r *records) clone() *records {
-	c := &records{members.Backup{Entries: maps.Clone(r.Entries), Groups: maps.Clone(r.Groups), Ledgers: map[string]members.Ledger{}}, maps.Clone(r.all), maps.Clone(r.groups)}
+	c := &records{members.Backup{Entries: maps.Clone(r.Entries), Groups: maps.Clone(r.Groups), Passes: maps.Clone(r.Passes), Ledgers: map[string]members.Ledger{}}, maps.Clone(r.all), maps.Clone(r.groups)}
 	for currency, ledger := range r.Ledgers {
 		c.Ledgers[currency] = maps.Clone(ledger)
 	}
@@ -58,6 +58,8 @@ func (r *records) add(key string, contents ringcohort.Result) {
 		r.Entries[record.Of] = contents.Value
 	case txn.RecordGrant:
 		r.Groups[record.Member] = append(r.Groups[record.Member], record.Of)
+	case txn.RecordPasses:
+		r.Passes[record.Member] = contents.Value
 	case txn.RecordHistory:
 		contents.Value, contents.Items = digestOf(contents.Items), nil
 	case txn.RecordFunds, txn.RecordLimit:
@@ -72,7 +74,7 @@ func (r *records) add(key string, contents ringcohort.Result) {
 		}
 		r.Ledgers[currency][account] = counters
 	}
-	if r.all[key] = contents; record.Kind != txn.RecordMember {
+	if r.all[key] = contents; record.Kind != txn.RecordMember && record.Kind != txn.RecordPasses {
 		r.groups[record.Of] = true
 	}
 }
@@ -102,6 +104,8 @@ func (m Import) checkForm(key string, want ringcohort.Result) error {
 		return errors.New("it expires")
 	case record.Kind == txn.RecordMember:
 		return members.CheckEntry(record.Of, want.Value)
+	case record.Kind == txn.RecordPasses && record.Of == client.Roster:
+		return members.CheckRecord[txn.Passes](want.Value)
 	case record.Kind == txn.RecordGrant:
 		return members.CheckRecord[client.GrantRecord](want.Value)
 	case (record.Kind == txn.RecordFunds || record.Kind == txn.RecordLimit) && ofAccount && want.Kind == ringcohort.KindCounter:
@@ -180,6 +184,7 @@ func (m Import) checkAgreement(ctx context.Context, live *records) error {
 		record, _ := client.ParseRecord(key)
 		_, currency, _ := client.ParseAccount(record.Of)
 		switch want := m.saved.all[key]; {
+		case record.Kind == txn.RecordPasses: // the app's own stand
 		case want.Found && (record.Kind == txn.RecordHistory || record.Kind == txn.RecordLimit && carrying[currency]):
 		case !want.Found || !members.SameRecord(key, have.Value, want.Value) || have.Kind == ringcohort.KindCounter && have.Number != want.Number:
 			return errUnmergeable(key)

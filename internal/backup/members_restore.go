@@ -15,19 +15,20 @@ import (
 // isManaged reports whether a key is a record that only package members may delete.
 func (m Import) isManaged(key string) bool {
 	record, _ := client.ParseRecord(key)
-	return m.owner != nil && slices.Contains([]txn.RecordKind{txn.RecordMember, txn.RecordFunds, txn.RecordLimit}, record.Kind)
+	return m.owner != nil && slices.Contains([]txn.RecordKind{txn.RecordMember, txn.RecordPasses, txn.RecordFunds, txn.RecordLimit}, record.Kind)
 }
 
 // isUnlisted reports whether a key is a record that the app should have, though the file has no line for it.
 func (m Import) isUnlisted(key string) bool {
 	record, _ := client.ParseRecord(key)
-	return m.saved.all[key].Found || m.Replace && record.Kind == txn.RecordMember && m.live.all[key].Found // they stay on the roster
+	stays := m.Replace && record.Kind == txn.RecordMember && m.live.all[key].Found || m.hasMembers && record.Kind == txn.RecordPasses // on the roster
+	return m.saved.all[key].Found || stays
 }
 
 // defund takes all of the app's accounts away, and counts their counters that the file lacks.
 func (m Import) defund(ctx context.Context) (others int, err error) {
 	for key := range m.live.all {
-		if record, _ := client.ParseRecord(key); m.isManaged(key) && record.Kind != txn.RecordMember && !m.saved.all[key].Found {
+		if record, _ := client.ParseRecord(key); m.isManaged(key) && record.Kind != txn.RecordMember && record.Kind != txn.RecordPasses && !m.saved.all[key].Found {
 			others++
 		}
 	}
@@ -145,7 +146,7 @@ func (r *roll) reserveTheRest() {
 		account, currency, _ := client.ParseAccount(record.Of)
 		switch _, settled := r.fates[key]; {
 		case settled:
-		case record.Kind == txn.RecordGrant: // the roster has nobody at its address
+		case record.Kind == txn.RecordGrant || record.Kind == txn.RecordPasses: // the roster has nobody at its address
 			r.fates[key] = withheld
 			r.report.Withheld++
 		case !r.Replace && r.live.funded(account, currency):

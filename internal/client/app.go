@@ -45,6 +45,11 @@ type App struct {
 	// Members is whether the app can have members, and so has secrets for each group. Naming is the one that a member's file shares with the owner's.
 	Members bool          `json:"members,omitzero"`
 	Naming  identity.Seed `json:"naming_secret,omitzero"`
+	// Issuing is the private key of a pass's Issuer. Unclaimed marks a pass whose invitation an officer has had, and that Join so replaces.
+	Issuing   identity.Seed `json:"issuing_key,omitzero"`
+	Unclaimed bool          `json:"unclaimed,omitzero"`
+	// Private is a member's Privately. Passes of version 0.5 have none.
+	Private identity.Seed `json:"private_secret,omitzero"`
 	// Peers are where lookups begin. A large ring's file also has Entries, which come first.
 	Peers   []wire.Hint     `json:"peers"`
 	Entries courier.Entries `json:"entries,omitempty"`

@@ -72,6 +72,9 @@ func (k *keyring) nameOf(op *Op) wire.Name {
 // openLabel gives a stored key's name. Whoever wrote the label chose it, so it counts only if it
 // leads back to where the key is stored.
 func (k *keyring) openLabel(name wire.Name, label wire.Blob) (string, error) {
+	if kind, member := txn.RecordOf(name); kind == txn.RecordPasses && name.Group == txn.Roster { // a member cannot seal its name
+		return Record{kind, Roster, member}.Key(), nil
+	}
 	key, err := k.openAt(useLabel, name, label)
 	if err != nil {
 		return "", err

@@ -27,6 +27,12 @@ func Footprint(app *App, key string, contents Result) (group string, bytes int64
 		case txn.RecordGrant:
 			ladder := len(wire.ID{}) * (ladderLevels + int(app.Sealing[len(app.Sealing)-1].Generation))
 			return len(new(txn.Rights).Encode()) + sealOverhead - 1 + ladder
+		case txn.RecordPasses:
+			var passes txn.Passes
+			_ = json.Unmarshal(plain, &passes)            // it then cannot be written
+			return len(passes.Encode()) - len(key) - seal // it has no label
+		case txn.RecordMember:
+			return len(plain) + seal + rosterGrantBytes(plain, seal)
 		case txn.RecordSecrets:
 			return sealedSecretsBytes(group)
 		case txn.RecordHistory:
@@ -64,4 +70,17 @@ func sealedPaymentBytes(plain []byte) int {
 		bytes += len(p.Note) + box.AnonymousOverhead
 	}
 	return bytes
+}
+
+// rosterGrantBytes is for the grant that goes with a member's entry, and lists its groups. No export has that.
+func rosterGrantBytes(entry []byte, seal int) int {
+	var e struct {
+		Pass             wire.ShortID
+		Grants, Accounts []struct{}
+	}
+	if json.Unmarshal(entry, &e) != nil || e.Pass == 0 {
+		return 0
+	}
+	label := len(Record{Kind: txn.RecordGrant, Of: Roster}.Key()) + seal
+	return int(txn.KeyFootprint(label + len(new(txn.Rights).Encode()) + len(wire.ID{})*(len(e.Grants)+len(e.Accounts))))
 }

@@ -49,6 +49,9 @@ func LocalPlaceOf(app *App, group string) (LocalPlace, error) {
 func CheckUnsent(t Txn) (bytes int, err error) {
 	t = Detach(t)
 	for i, op := range t.Ops {
+		if op.Author != "" {
+			return 0, Errorf(CodeInvalid, "a queued write takes no author")
+		}
 		if op.Kind == OpPay {
 			if op.Key != "" || op.To == "" || op.Currency == "" || op.Amount <= 0 || op.Amount > MaxAmount || len(op.Value) > MaxNoteBytes {
 				return 0, Errorf(CodeInvalid, "a payment needs a payee, a currency and a positive amount below 2^52, and may have a note of up to 1 KiB")

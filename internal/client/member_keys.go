@@ -223,7 +223,7 @@ func (k *keyring) sealForMembers(random *rand.Rand, op *Op, sealed *wire.Op) *Er
 	if txn.IsRecord(sealed.Name) {
 		return k.sealRecord(random, op, sealed)
 	}
-	author, _ := ParseAddress(op.author) // an import has checked it
+	author, _ := ParseAddress(op.Author) // it has been checked
 	by := txn.Byline{Generation: k.presentOf(sealed.Name.Group), Author: cmp.Or(k.members.self.Member, author)}
 	name := op.Key
 	// A delete needs no name, so it does not wait for a renewal, which takes room. A blinded op cannot say which group to renew.

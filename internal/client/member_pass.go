@@ -58,8 +58,14 @@ func NewPass(owner *App, scheme identity.Scheme, signing identity.Seed, member w
 	// It blinds request ids, which must outlast a reset.
 	file.Blinding = identity.Seed(k.derive(owner.Blinding, "ringcohort member 1 "+member.String()))
 	file.Sealing = []SealingSecret{{passGeneration, k.passSecret(member, file.Grant.Acting().Pass)}}
+	file.Private = Privately(owner, file.Grant.Acting().Pass)
 	Vouch(file)
 	return file
+}
+
+// Privately is a secret that the owner shares with one pass, or with 0, with none. Unlike the others, her devices cannot derive it.
+func Privately(owner *App, pass wire.ShortID) identity.Seed {
+	return identity.Seed((&keyring{app: owner.Grant.Card.App}).derive(owner.Signing, "ringcohort private 1 "+pass.String()))
 }
 
 // NewGuest makes the file that may take a pass. Its secret follows from its own signing key alone, so no other file can open the invitation.
@@ -71,6 +77,15 @@ func NewGuest(owner *App, scheme identity.Scheme, signing identity.Seed, pass wi
 	return guest
 }
 
+// NextPass makes another file of a member's, with a signing key of its own. That has no right until the member's lists name it.
+func NextPass(pass *App, scheme identity.Scheme, signing identity.Seed) *App {
+	scheme, file, card := cmp.Or(scheme, identity.Ed25519), *pass, *pass.Grant.Device
+	file.Signing, file.Issuing, file.Unclaimed = signing, cmp.Or(pass.Issuing, pass.Signing), false
+	card.Key, card.Issuer = scheme.Signer(signing).Key(), cmp.Or(card.Issuer, &wire.Issuer{Key: card.Key, Signature: card.Signature})
+	file.Grant.Device = new(identity.AdmitDevice(pass.Charters[0].Charter.Ring, scheme.Signer(file.Issuing), card))
+	return &file
+}
+
 // OnRingOf gives a file another's way into the ring.
 func OnRingOf(file, other *App) *App {
 	file.Ring, file.Charters, file.Peers = other.Ring, other.Charters, slices.Clone(other.Peers)
@@ -80,7 +95,7 @@ func OnRingOf(file, other *App) *App {
 
 // LinkOf writes a guest's file as an invitation. It lacks the secret that names groups.
 func LinkOf(guest App) string {
-	guest.Naming = identity.Seed{}
+	guest.Naming, guest.Private = identity.Seed{}, identity.Seed{}
 	var packed bytes.Buffer
 	w, _ := flate.NewWriter(&packed, flate.BestCompression) // nothing here can fail
 	_ = json.NewEncoder(w).Encode(guest)

@@ -18,15 +18,15 @@ func TestOnlyItsLinkOpensAnInvitation(t *testing.T) {
 	guest := NewGuest(&owner, nil, identity.Seed{1}, 5)
 	record, err := json.Marshal(GrantRecord{Right: RightTake, Pass: guest.Grant.Acting().Pass, Invitation: []byte("the pass"), Seal: guest.Sealing[0].Secret})
 	require.NoError(t, err)
-	stored, err := newKeyring(&owner).sealGrant(rand.New(rand.NewPCG(1, 2)), rosterGroup, 5, record)
+	stored, err := newKeyring(&owner).sealGrant(rand.New(rand.NewPCG(1, 2)), txn.Roster, 5, record)
 	require.NoError(t, err)
 
-	opened, err := newKeyring(guest).openGrant(rosterGroup, txn.ParseRights(stored).Sealed)
+	opened, err := newKeyring(guest).openGrant(txn.Roster, txn.ParseRights(stored).Sealed)
 	require.NoError(t, err)
 	require.Equal(t, "the pass", string(opened))
 
 	derived := NewPass(&owner, nil, identity.Seed{1}, 5, 0) // its secret follows from those that every device has
-	_, err = newKeyring(derived).openGrant(rosterGroup, txn.ParseRights(stored).Sealed)
+	_, err = newKeyring(derived).openGrant(txn.Roster, txn.ParseRights(stored).Sealed)
 	require.ErrorIs(t, err, ErrUnreadable)
 	_, err = ParseLink(LinkOf(*derived))
 	require.ErrorContains(t, err, "reset the member")

@@ -22,16 +22,15 @@ import (
 const (
 	recordPrefix  = ".ringcohort/"
 	accountPrefix = recordPrefix + "account/"
+	// blindedPrefix names a group by its id, which is all that a member may know of its groups.
+	blindedPrefix = recordPrefix + "blinded/"
 	// Roster is the group that has an app's members and their invitations.
 	Roster = recordPrefix + "members"
 )
 
-// rosterGroup needs no secret, since a guest has none.
-var rosterGroup = wire.ID([]byte("ringcohort\x00users"))
-
 var recordKinds = map[txn.RecordKind]string{
 	txn.RecordGrant: "grant", txn.RecordSecrets: "secrets", txn.RecordFunds: "funds",
-	txn.RecordLimit: "limit", txn.RecordHistory: "history", txn.RecordMember: "member",
+	txn.RecordLimit: "limit", txn.RecordHistory: "history", txn.RecordMember: "member", txn.RecordPasses: "passes",
 }
 
 // Record names one.
@@ -39,14 +38,14 @@ type Record struct {
 	Kind txn.RecordKind
 	// Of is the group, or the name of a txn.RecordMember.
 	Of string
-	// Member is a grant's.
+	// Member is that of a grant, or of a list of passes.
 	Member wire.ShortID
 }
 
 // Key is the name that ops and exports use.
 func (r Record) Key() string {
 	key := recordPrefix + recordKinds[r.Kind] + "/"
-	if r.Kind == txn.RecordGrant {
+	if r.Kind == txn.RecordGrant || r.Kind == txn.RecordPasses {
 		key += r.Member.String() + "/"
 	}
 	return key + r.Of
@@ -64,7 +63,7 @@ func ParseRecord(key string) (r Record, ok bool) {
 			r = Record{Kind: kind, Of: rest}
 		}
 	}
-	if r.Kind == txn.RecordGrant {
+	if r.Kind == txn.RecordGrant || r.Kind == txn.RecordPasses {
 		address, group, _ := strings.Cut(rest, "/")
 		r.Member, _ = ParseAddress(address)
 		r.Of = group
@@ -108,7 +107,11 @@ func (k *keyring) membersGroup(group string) wire.ID {
 		return txn.AccountGroup(wire.ShortIDOf(blinded[:]), member)
 	}
 	if group == Roster {
-		return rosterGroup
+		return txn.Roster
+	}
+	var id wire.ID
+	if text, ok := strings.CutPrefix(group, blindedPrefix); ok && id.UnmarshalText([]byte(text)) == nil {
+		return id
 	}
 	return k.sum(k.members.namer, useGroup, group)
 }
@@ -116,7 +119,7 @@ func (k *keyring) membersGroup(group string) wire.ID {
 func (k *keyring) recordName(r Record) wire.Name {
 	if r.Kind == txn.RecordMember {
 		blinded := k.blind(useRecord, "member "+r.Of)
-		return txn.RecordName(rosterGroup, r.Kind, wire.ShortIDOf(blinded[:]))
+		return txn.RecordName(txn.Roster, r.Kind, wire.ShortIDOf(blinded[:]))
 	}
 	return txn.RecordName(k.group(r.Of), r.Kind, r.Member)
 }
@@ -135,7 +138,7 @@ func WithSecrets(a *App) { a.secrets = true }
 
 // WrittenBy has the owner's op restore what a member wrote.
 func WrittenBy(author string, op Op) Op {
-	op.author = author
+	op.Author = author
 	return op
 }
 
@@ -158,13 +161,16 @@ func (c *Client) Records(group string, kind txn.RecordKind, after string, timeou
 // hides reports whether a page leaves out a stored key. No export has generations or invitations.
 func (c *Client) hides(page wire.OpKind, name wire.Name) bool {
 	kind, _ := txn.RecordOf(name)
+	if kind == txn.RecordPasses && name.Group != txn.Roster { // those follow from the roster's
+		return true
+	}
 	if kind == 0 || page == wire.OpList { // that reaches records only if it was asked to
 		return c.keys.isRecord(name)
 	}
 	if kind == txn.RecordSecrets {
 		return c.keys.members == nil || !c.keys.members.showsSecrets
 	}
-	return !c.records || kind == txn.RecordGrant && name.Group == rosterGroup
+	return !c.records || kind == txn.RecordGrant && name.Group == txn.Roster
 }
 
 // Right is what a member may do in a group.
@@ -177,10 +183,11 @@ const (
 	RightWrite   Right = "write"
 	RightAccount Right = "account"
 	RightTake    Right = "take"
+	RightOfficer Right = "officer"
 )
 
 // rights is in the order of txn.Right.
-var rights = []Right{"", RightRead, RightPost, RightWrite, RightAccount, RightTake}
+var rights = []Right{"", RightRead, RightPost, RightWrite, RightAccount, RightTake, RightOfficer}
 
 // GrantRecord is a grant's value. A get has the generation that it opens as its Number.
 type GrantRecord struct {
@@ -190,6 +197,8 @@ type GrantRecord struct {
 	// Invitation is the file that a guest takes, and Seal the guest's secret, which is never stored.
 	Invitation []byte        `json:"invitation,omitzero"`
 	Seal       identity.Seed `json:"seal,omitzero"`
+	// Groups are those that a member's grant in the Roster lists.
+	Groups []string `json:"groups,omitzero"`
 }
 
 // SecretsRecord is the value of a group's txn.Secrets.
@@ -214,14 +223,19 @@ type PaymentRecord struct {
 
 // sealRecord leaves a payment's ops with no label, as voters insist, and a grant that is only sealed again.
 func (k *keyring) sealRecord(random *rand.Rand, op *Op, sealed *wire.Op) *Error {
-	if !k.isMember() && !op.paying && !op.KeepTTL {
+	kind, member := txn.RecordOf(sealed.Name)
+	if !k.isMember() && !op.paying && !op.KeepTTL && kind != txn.RecordPasses {
 		sealed.Label = k.seal(random, useLabel, sealed.Name.Key, []byte(op.Key))
 	}
 	if len(op.Value) == 0 {
 		return nil
 	}
 	var err error
-	switch kind, member := txn.RecordOf(sealed.Name); kind {
+	switch kind {
+	case txn.RecordPasses:
+		var passes txn.Passes
+		err = json.Unmarshal(op.Value, &passes)
+		sealed.Value = passes.Encode()
 	case txn.RecordGrant:
 		sealed.Value, err = k.sealGrant(random, sealed.Name.Group, member, op.Value)
 	case txn.RecordSecrets:
@@ -245,7 +259,12 @@ func (k *keyring) openRecord(name wire.Name, value []byte) ([]byte, error) {
 		if stored.Right == txn.RightTake && k.isMember() {
 			grant.Invitation, _ = k.openGrant(name.Group, stored.Sealed) // it is then no app file
 		}
+		for rest := stored.Sealed; name.Group == txn.Roster && stored.Right != txn.RightTake && len(rest) >= len(wire.ID{}); rest = rest[len(wire.ID{}):] {
+			grant.Groups = append(grant.Groups, blindedPrefix+wire.ID(rest).String())
+		}
 		return json.Marshal(grant)
+	case txn.RecordPasses:
+		return json.Marshal(txn.ParsePasses(value))
 	case txn.RecordSecrets:
 		stored := txn.ParseSecrets(value)
 		return json.Marshal(SecretsRecord{stored.Present, stored.Next})
@@ -261,6 +280,13 @@ func (k *keyring) sealGrant(random *rand.Rand, group wire.ID, member wire.ShortI
 		return nil, err
 	}
 	stored := txn.Rights{Generation: k.keysOf(group).next, Right: txn.Right(max(slices.Index(rights, grant.Right), 0)), Pass: grant.Pass, Budget: max(grant.BudgetBytes, 0)}
+	if group == txn.Roster && grant.Right != RightTake {
+		for _, listed := range grant.Groups {
+			id := k.group(listed)
+			stored.Sealed = append(stored.Sealed, id[:]...)
+		}
+		return stored.Encode(), nil
+	}
 	plain, secret := grant.Invitation, grant.Seal
 	if grant.Right != RightTake {
 		l := newLadder(func(sealing uint8) wire.ID { return k.rootOf(group, sealing) }, stored.Generation)

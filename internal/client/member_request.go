@@ -124,7 +124,7 @@ func (e *expansion) want(k *keyring, op *Op) {
 		e.add(wanted{group: name.Group, fresh: true})
 	case k.isMember() && (kind == 0 || kind == txn.RecordHistory):
 		e.add(wanted{group: name.Group, first: true})
-	case k.isMember() || op.Kind == OpGet || name.Group == rosterGroup:
+	case k.isMember() || op.Kind == OpGet || name.Group == txn.Roster:
 	case len(op.Value) > 0:
 		e.add(wanted{group: name.Group, first: true})
 	}
@@ -177,7 +177,7 @@ func (e *expansion) pay(k *keyring, op *Op) *Error {
 	}
 	payer, payee := AccountGroup(from, op.Currency), AccountGroup(to, op.Currency)
 	key := func(kind txn.RecordKind, account string) string { return Record{Kind: kind, Of: account}.Key() }
-	entry, _ := json.Marshal(PaymentRecord{From: from, To: to, Amount: op.Amount, Pass: k.members.self.Pass, Note: op.Value}) // it has only numbers and bytes
+	entry, _ := json.Marshal(PaymentRecord{From: from, To: to, Amount: op.Amount, Pass: k.members.self.Signer(), Note: op.Value}) // it has only numbers and bytes
 	e.Checks = append(e.Checks, Check{Key: key(txn.RecordFunds, payee), Exists: new(true)})
 	e.Ops = append(e.Ops,
 		Op{Kind: OpAdd, Key: key(txn.RecordFunds, payer), Amount: -op.Amount, Min: new(int64), paying: true},
@@ -248,7 +248,7 @@ func (r *request) order() *Error {
 	for i := range r.ops {
 		if op := &r.ops[i]; txn.IsRecord(op.Name) {
 			_, holder := txn.AccountOf(op.Name.Group)
-			note(op.Name.Group, holder == r.acting.Member && op.Kind != wire.OpGet)
+			note(op.Name.Group, holder == r.acting.Member && (op.Kind == wire.OpAdd || op.Kind == wire.OpInsert))
 		} else {
 			note(op.Name.Group, k.keysOf(op.Name.Group).right == txn.RightWrite)
 		}
@@ -258,6 +258,20 @@ func (r *request) order() *Error {
 		r.acting.Last = unlocked[0]
 	case r.lockless && (r.writes || len(r.checks) > 0):
 		return &Error{Code: CodeInvalid, Message: "a member's transaction has at most one payee, or group that it may not write", Cause: errRights}
+	}
+	return nil
+}
+
+// checkAuthor lets an import into an app with no members drop its authors.
+func (c *Client) checkAuthor(author string) *Error {
+	switch address, ok := ParseAddress(author); {
+	case author == "" || c.records:
+	case c.keys.members == nil:
+		return errNoMembers()
+	case !ok:
+		return Errorf(CodeInvalid, "the author %.100q is not an address, which has 16 hexadecimal digits", author)
+	case c.keys.isMember() && address != c.keys.members.self.Member:
+		return Errorf(CodeDenied, "a member writes only in its own name")
 	}
 	return nil
 }

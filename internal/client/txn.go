@@ -88,9 +88,10 @@ type Op struct {
 	KeepTTL   bool
 	// Currency, To and From are for a pay, whose Value is its note. Only the owner gives From.
 	Currency, To, From string
+	// Author is an address. The owner gives it with a value to write that as the member's, who can then still change it, and whose budget it takes.
+	Author string
 
-	// author is set by WrittenBy, and paying marks the ops that a pay comes to.
-	author string
+	// paying marks the ops that a pay comes to.
 	paying bool
 	// emptyIsAbsent is set by EmptyIsAbsent, and period by GetPeriod.
 	emptyIsAbsent, period bool

@@ -144,6 +144,8 @@ func (op *Op) validate() *Error {
 		problem = "takes no item id"
 	case op.Currency != "" || op.To != "" || op.From != "":
 		problem = "takes no currency, payee or payer"
+	case op.Author != "" && !op.hasValue():
+		problem = "takes no author"
 	case op.Limit < 0:
 		problem = "has a negative limit"
 	case op.Limit != 0 && op.Kind != OpGet:

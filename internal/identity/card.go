@@ -75,10 +75,19 @@ func (t *Trust) CheckGrant(grant *wire.Grant, now wire.Time) error {
 		return errors.New("the card is neither a peer's nor an app's")
 	case !t.mayHaveIssued(card) || !t.Holds(CardClaim(t.Ring, *card)):
 		return ErrUnknownIssuer
-	case device != nil && (card.Role != wire.RoleApp || !t.Holds(Claim{card.Key, deviceDigest(t.Ring, *device), device.Signature})):
+	case device != nil && (card.Role != wire.RoleApp || !t.descends(*device, card.Key)):
 		return errors.New("the device's card was not signed by its app")
 	}
 	return t.CheckStanding(grant, now)
+}
+
+// descends reports whether an app has signed a device's card, or the pass of the same member that signed it.
+func (t *Trust) descends(device wire.Device, app wire.Key) bool {
+	if by := device.Issuer; by != nil {
+		return device.Member != 0 && t.Holds(Claim{by.Key, deviceDigest(t.Ring, device), device.Signature}) &&
+			t.descends(wire.Device{Key: by.Key, Member: device.Member, Signature: by.Signature}, app)
+	}
+	return t.Holds(Claim{app, deviceDigest(t.Ring, device), device.Signature})
 }
 
 // CheckStanding is the part of CheckGrant whose answer can change.
@@ -90,7 +99,7 @@ func (t *Trust) CheckStanding(grant *wire.Grant, now wire.Time) error {
 		return fmt.Errorf("the key of the steward who signed the card %w", ErrRevoked)
 	case device == nil:
 		return nil
-	case t.Revoked(device.Key):
+	case t.Revoked(device.Key), device.Issuer != nil && t.Revoked(device.Issuer.Key):
 		return fmt.Errorf("the device's card %w", ErrRevoked)
 	case device.Expires != 0 && now > device.Expires:
 		return errors.New("the device's card has expired")

@@ -47,9 +47,13 @@ type History struct {
 
 func checkCurrency(currency string) error { return checkText("a currency", currency) }
 
+func (a Account) check() error {
+	return cmp.Or(checkCurrency(a.Currency), checkAmount("a credit limit", a.CreditLimit), checkAmount("a budget", a.BudgetBytes))
+}
+
 // OpenAccount opens a member's account at 0, or changes its terms.
 func (a *App) OpenAccount(ctx context.Context, name string, terms Account) error {
-	if err := cmp.Or(checkCurrency(terms.Currency), checkAmount("a credit limit", terms.CreditLimit), checkAmount("a budget", terms.BudgetBytes)); err != nil {
+	if err := terms.check(); err != nil {
 		return err
 	}
 	return a.change(ctx, name, func(e *entry) error {
@@ -74,7 +78,7 @@ func (a *App) OpenAccount(ctx context.Context, name string, terms Account) error
 			checks = []client.Check{{Key: history, Exists: new(false)}}
 			ops = append(ops, client.Op{Kind: client.OpInsert, Key: history}, client.Op{Kind: client.OpTrim, Key: history, Item: math.MaxUint64})
 		}
-		return a.save(ctx, e, checks, ops...)
+		return a.saveGrants(ctx, e, checks, ops...)
 	})
 }
 
@@ -100,7 +104,7 @@ func (a *App) CloseAccount(ctx context.Context, name, currency string) error {
 			return &client.Error{Code: client.CodeCheckFailed, Message: fmt.Sprintf("the account has %d, and must be at 0 to close", now.Balance), Cause: errFinal}
 		}
 		group := client.AccountGroup(e.Address, currency)
-		ops := []client.Op{revoke(group, e.Address)}
+		ops := []client.Op{revoke(group, e.Address), dropList(group, e.Address)}
 		for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit} {
 			ops = append(ops, client.Op{Kind: client.OpAdd, Key: key(kind, group), Min: &now.CreditLimit, Max: &now.CreditLimit})
 		}
@@ -134,42 +138,42 @@ func (a *App) AddressOf(ctx context.Context, member string) (wire.ShortID, error
 	return e.Address, err
 }
 
-// onAccount runs an op on each of some records of an account.
-func (a *App) onAccount(ctx context.Context, member, currency string, kinds []txn.RecordKind, op client.Op) (wire.ShortID, []client.Result, error) {
-	address, err := a.AddressOf(ctx, member)
-	if err = cmp.Or(err, checkCurrency(currency)); err != nil {
-		return 0, nil, err
+// onHistory runs an op on an account's history.
+func (a *App) onHistory(ctx context.Context, member, currency string, op client.Op) (client.Result, error) {
+	b, err := a.bookOf(ctx, member, currency)
+	if err != nil {
+		return client.Result{}, err
 	}
-	var ops []client.Op
-	for _, kind := range kinds {
-		op.Key = key(kind, client.AccountGroup(address, currency))
-		ops = append(ops, op)
-	}
-	results, err := a.run(ctx, nil, ops...)
+	op.Key = b.key(txn.RecordHistory)
+	results, err := a.run(ctx, nil, op)
 	if err == nil && !results[0].Found {
 		err = errNoAccount(currency)
 	}
-	return address, results, err
+	if err != nil {
+		return client.Result{}, err
+	}
+	return results[0], nil
 }
 
 // Balance reads an account.
 func (a *App) Balance(ctx context.Context, member, currency string) (Balance, error) {
-	address, got, err := a.onAccount(ctx, member, currency, []txn.RecordKind{txn.RecordFunds, txn.RecordLimit}, client.Op{Kind: client.OpGet})
+	b, err := a.bookOf(ctx, member, currency)
 	if err != nil {
 		return Balance{}, err
 	}
-	return Balance{address.String(), got[0].Number - got[1].Number, got[1].Number}, nil
+	balance, _, err := b.balanceWith(ctx)
+	return balance, err
 }
 
 // History reads an account's newest payments, or the newest of those before an id.
 func (a *App) History(ctx context.Context, member, currency string, last int, before uint64) (History, error) {
 	page := client.Op{Kind: client.OpGet, Last: cmp.Or(last, txn.DefaultPage), Before: before}
-	_, got, err := a.onAccount(ctx, member, currency, []txn.RecordKind{txn.RecordHistory}, page)
+	got, err := a.onHistory(ctx, member, currency, page)
 	if err != nil {
 		return History{}, err
 	}
-	entries, err := paymentsOf(got[0].Items)
-	return History{entries, got[0].More}, err
+	entries, err := paymentsOf(got.Items)
+	return History{entries, got.More}, err
 }
 
 func paymentsOf(items []client.Item) (entries []Payment, err error) {
@@ -177,6 +181,9 @@ func paymentsOf(items []client.Item) (entries []Payment, err error) {
 		var p client.PaymentRecord
 		if err := json.Unmarshal(item.Value, &p); err != nil {
 			return nil, err
+		}
+		if p.From == 0 && p.Amount == 0 { // it stands for those that were trimmed
+			continue
 		}
 		entry := Payment{
 			ID: item.ID, From: p.From.String(), To: p.To.String(), Amount: p.Amount, Time: time.UnixMilli(int64(p.Time)).UTC(),
@@ -198,6 +205,6 @@ func (a *App) TrimHistory(ctx context.Context, member, currency string, id uint6
 	if err := client.MayManage(a.File); err != nil {
 		return err
 	}
-	_, _, err := a.onAccount(ctx, member, currency, []txn.RecordKind{txn.RecordHistory}, client.Op{Kind: client.OpTrim, Item: id})
+	_, err := a.onHistory(ctx, member, currency, client.Op{Kind: client.OpTrim, Item: id})
 	return err
 }

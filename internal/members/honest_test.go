@@ -161,7 +161,7 @@ func TestAnInvitationLapsesOrIsWithdrawn(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.Accept(t.Context(), first.Link, sim.HostConfig{})
 	require.ErrorIs(t, err, errNotFound)
-	for _, records := range []int{2, 1} {
+	for _, records := range []int{3, 2} { // the entry and its grant stay
 		page, err := c.admin.Records(t.Context(), client.Roster, txn.RecordGrant, "")
 		require.NoError(t, err)
 		require.Len(t, page.Entries, records)

@@ -5,6 +5,7 @@
 package members
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -85,6 +86,14 @@ type Member struct {
 	Unreadable bool      `json:"unreadable,omitzero"`
 	Grants     []Grant   `json:"grants"`
 	Accounts   []Account `json:"accounts"`
+	// Role is that of a reserved place, which is Waiting until somebody has joined. KnownAs and AdmittedBy are officers' words.
+	Role       string `json:"role,omitzero"`
+	Waiting    bool   `json:"waiting,omitzero"`
+	KnownAs    string `json:"known_as,omitzero"`
+	AdmittedBy string `json:"admitted_by,omitzero"`
+	// Struck is whether a pass has been shut out, and Suspended whether all have. They keep its secrets until it is reset.
+	Struck    bool `json:"struck,omitzero"`
+	Suspended bool `json:"suspended,omitzero"`
 }
 
 // entry is a member's record. It outlasts a removal, so that authors and accounts keep their names.
@@ -96,9 +105,13 @@ type entry struct {
 	Accounts []Account    `json:"accounts"`
 	// Shelved are accounts that nobody has closed, but that the last restore lacked. A later one may bring them back.
 	Shelved []Account `json:"shelved,omitempty"`
+	// Role is that of a place which was reserved, and Reserved whether it still has the pass that officers could hand out.
+	Role     string `json:"role,omitzero"`
+	Reserved bool   `json:"reserved,omitzero"`
 
-	key     string
-	version uint64
+	standing standing
+	key      string
+	version  uint64
 	// lost is set if a lost file sealed the stored one. This one is then empty.
 	lost bool
 }
@@ -163,9 +176,14 @@ func (a *App) read(ctx context.Context, key string, into any) (version uint64, e
 
 // save writes an entry along with some ops, unless it has changed since it was read.
 func (a *App) save(ctx context.Context, e *entry, checks []client.Check, ops ...client.Op) error {
-	results, err := a.run(ctx, append(checks, e.unchanged()), append([]client.Op{put(e.key, e)}, ops...)...)
+	own := []client.Op{put(e.key, e)}
+	grant := e.rosterGrant()
+	if e.standing.granted && (grant.Value == nil || !bytes.Equal(grant.Value, e.standing.written)) {
+		own = append(own, grant)
+	}
+	results, err := a.run(ctx, append(checks, e.unchanged()), append(own, ops...)...)
 	if err == nil {
-		e.version = results[0].Version
+		e.version, e.standing.written = results[0].Version, grant.Value
 	}
 	return err
 }
@@ -229,6 +247,9 @@ func (a *App) change(ctx context.Context, name string, try func(*entry) error) e
 	}
 	return untilFirst(func() error {
 		e, err := a.entryOf(ctx, name)
+		if err == nil {
+			err = a.readStanding(ctx, e)
+		}
 		if err != nil {
 			return err
 		}
@@ -236,27 +257,41 @@ func (a *App) change(ctx context.Context, name string, try func(*entry) error) e
 	})
 }
 
-// Grant gives a member a right to a group, in place of any that it has.
-func (a *App) Grant(ctx context.Context, name string, g Grant) (err error) {
+// normalize checks a grant, and takes the braces off its group.
+func (g *Grant) normalize() (err error) {
 	if g.Group, err = client.GroupNamed(g.Group); err != nil {
 		return err
 	}
 	if !slices.Contains(groupRights, g.Right) {
 		return client.Errorf(client.CodeInvalid, "a right is read, post or write, and not %.40q", g.Right)
 	}
-	if err := cmp.Or(checkText("a granted group's name", g.Group), checkAmount("a budget", g.BudgetBytes)); err != nil {
+	if g.Group == Officers && g.Right != client.RightWrite {
+		return client.Errorf(client.CodeInvalid, "%q is for officers, whose right there is write", Officers)
+	}
+	return cmp.Or(checkText("a granted group's name", g.Group), checkAmount("a budget", g.BudgetBytes))
+}
+
+// Grant gives a member a right to a group, in place of any that it has.
+func (a *App) Grant(ctx context.Context, name string, g Grant) error {
+	if err := g.normalize(); err != nil {
 		return err
 	}
 	return a.change(ctx, name, func(e *entry) error {
 		if e.Pass == 0 {
 			return errNoSuchMember(name)
 		}
+		if g.Group == Officers && e.awaitsNewcomer() {
+			return client.Errorf(client.CodeInvalid, "nobody has joined as %q, so any officer could: appoint her once she has", name)
+		}
 		held := slot(&e.Grants, func(held Grant) bool { return held.Group == g.Group })
 		if err := a.prepareFor(ctx, g.Group, e.Address, held.Group != ""); err != nil {
 			return err
 		}
 		*held = Grant{g.Group, g.Right, cmp.Or(g.BudgetBytes, held.BudgetBytes, DefaultBudget)}
-		return a.save(ctx, e, nil, e.give(*held))
+		if err := a.saveGrants(ctx, e, nil, e.give(*held)); err != nil || !appoints(g) {
+			return err
+		}
+		return a.shareKey(ctx, e)
 	})
 }
 
@@ -301,9 +336,13 @@ func (a *App) Members(ctx context.Context) (all []Member, err error) {
 	if err := client.MayManage(a.File); err != nil {
 		return nil, err
 	}
-	return a.roster(ctx)
+	if all, err = a.roster(ctx); err == nil {
+		err = a.describe(ctx, all)
+	}
+	return all, err
 }
 
+// roster has only the owner's own entries, so all that have a reserved pass seem to be Waiting.
 func (a *App) roster(ctx context.Context) (all []Member, err error) {
 	err = a.eachPage(ctx, client.Roster, txn.RecordMember, func(page []client.Entry, lost []wire.ShortID) error {
 		all = append(all, slices.Repeat([]Member{{Unreadable: true}}, len(lost))...)
@@ -313,7 +352,7 @@ func (a *App) roster(ctx context.Context) (all []Member, err error) {
 				return err
 			}
 			record, _ := client.ParseRecord(listed.Key)
-			all = append(all, Member{record.Of, e.Address.String(), e.Pass == 0, false, e.Grants, e.Accounts})
+			all = append(all, Member{Name: record.Of, Address: e.Address.String(), Removed: e.Pass == 0, Grants: e.Grants, Accounts: e.Accounts, Role: e.Role, Waiting: e.Reserved})
 		}
 		return nil
 	})

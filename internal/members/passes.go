@@ -52,7 +52,7 @@ const Returning InviteOption = 1
 // Invite adds a member, who has no rights yet. One who is Returning gets its address and accounts back.
 func (a *App) Invite(ctx context.Context, name string, life time.Duration, options ...InviteOption) (Invitation, error) {
 	returning := slices.Contains(options, Returning)
-	return a.issue(ctx, name, life, func(e *entry) error {
+	return a.issue(ctx, name, "", life, func(e *entry) error {
 		switch {
 		case e.Pass != 0:
 			return &client.Error{Code: client.CodeCheckFailed, Message: fmt.Sprintf("%q is a member already: reset it for a new invitation", name), Cause: errFinal}
@@ -70,7 +70,7 @@ func (a *App) Invite(ctx context.Context, name string, life time.Duration, optio
 
 // Reset shuts a member's pass out, changes the secrets that it had, and gives an invitation to a new one with the same rights.
 func (a *App) Reset(ctx context.Context, name string, life time.Duration) (Invitation, error) {
-	return a.issue(ctx, name, life, func(e *entry) error {
+	return a.issue(ctx, name, "", life, func(e *entry) error {
 		if e.Pass == 0 && !e.lost {
 			return errNoSuchMember(name)
 		}
@@ -78,7 +78,8 @@ func (a *App) Reset(ctx context.Context, name string, life time.Duration) (Invit
 	})
 }
 
-func (a *App) issue(ctx context.Context, name string, life time.Duration, ready func(*entry) error) (invitation Invitation, err error) {
+// issue takes a role only for a place that officers are to hand out.
+func (a *App) issue(ctx context.Context, name, role string, life time.Duration, ready func(*entry) error) (invitation Invitation, err error) {
 	if life = cmp.Or(life, invitationLife); !client.ValidTTL(life) {
 		return invitation, client.Errorf(client.CodeInvalid, "an invitation lasts from 1 ms to 10 years")
 	}
@@ -91,19 +92,23 @@ func (a *App) issue(ctx context.Context, name string, life time.Duration, ready 
 			e.Address = wire.ShortIDOf(seed[:]) | 1
 		}
 		pass, old := client.NewPass(a.File, a.Scheme, a.draw(), e.Address, 0), e.Pass
-		e.Pass = pass.Grant.Acting().Pass
+		e.Pass, e.Role, e.Reserved, e.standing.granted = pass.Grant.Acting().Pass, cmp.Or(role, e.Role), role != "", true
+		pass.Unclaimed = e.Reserved
 		guest := client.NewGuest(a.File, a.Scheme, a.draw(), e.Pass)
 		file, _ := json.Marshal(pass) // it always encodes
 		offer := put(grantKey(client.Roster, e.Pass), client.GrantRecord{
 			Right: client.RightTake, Pass: guest.Grant.Acting().Pass, BudgetBytes: guestBudget, Invitation: file, Seal: guest.Sealing[0].Secret,
 		})
 		offer.TTL = life
-		if err := a.save(ctx, e, nil, revoke(client.Roster, old), offer); err != nil {
+		if err := a.save(ctx, e, nil, revoke(client.Roster, old), dropList(client.Roster, e.Address), offer); err != nil {
 			return err
 		}
 		client.OnRingOf(guest, a.File).Charters = a.File.Outlined(cmp.Or(a.Scheme, identity.Ed25519))
 		invitation = Invitation{client.LinkOf(*guest), e.Address.String(), e.lost}
-		return a.rotateAfter(ctx, e.allGrants(), []client.Check{e.unchanged()}, e.give)
+		if err := a.rotateAfter(ctx, e, e.allGrants(), []client.Check{e.unchanged()}, e.give); err != nil {
+			return err
+		}
+		return a.shareKey(ctx, e)
 	})
 	if err != nil {
 		return Invitation{}, err
@@ -134,18 +139,22 @@ func (a *App) Remove(ctx context.Context, name, group string) (err error) {
 		case group != "":
 			return client.Errorf(client.CodeNotFound, "%q has no right to the group %q", name, group)
 		}
-		invitation := revoke(client.Roster, e.Pass)
-		e.Pass = 0
-		if err := a.save(ctx, e, nil, invitation); err != nil {
-			return err
-		}
-		return a.leave(ctx, e, e.allGrants())
+		return a.removeWhole(ctx, e, nil)
 	})
+}
+
+func (a *App) removeWhole(ctx context.Context, e *entry, checks []client.Check, ops ...client.Op) error {
+	ops = append(ops, revoke(client.Roster, e.Pass), dropList(client.Roster, e.Address))
+	e.Pass = 0
+	if err := a.save(ctx, e, checks, ops...); err != nil {
+		return err
+	}
+	return a.leave(ctx, e, e.allGrants())
 }
 
 // leave has the roster forget some grants only once their groups have new secrets.
 func (a *App) leave(ctx context.Context, e *entry, grants []Grant) error {
-	if err := a.rotateAfter(ctx, grants, nil, func(g Grant) client.Op { return revoke(g.Group, e.Address) }); err != nil {
+	if err := a.rotateAfter(ctx, e, grants, nil, func(g Grant) client.Op { return revoke(g.Group, e.Address) }); err != nil {
 		return err
 	}
 	e.Grants = slices.DeleteFunc(slices.Clone(e.Grants), func(g Grant) bool { return slices.Contains(grants, g) })
@@ -153,12 +162,16 @@ func (a *App) leave(ctx context.Context, e *entry, grants []Grant) error {
 }
 
 // rotateAfter changes a member's grants, all at once, and then each one's secrets. An arc that is out holds up no other.
-func (a *App) rotateAfter(ctx context.Context, grants []Grant, checks []client.Check, change func(Grant) client.Op) error {
+func (a *App) rotateAfter(ctx context.Context, e *entry, grants []Grant, checks []client.Check, change func(Grant) client.Op) error {
 	var all errgroup.Group
 	turns := make(chan struct{}, groupsAtOnce)
 	for _, g := range grants {
 		all.Go(func() error {
-			if _, err := a.run(ctx, checks, change(g)); err != nil {
+			ops := []client.Op{change(g)}
+			if ops[0].Kind == client.OpDelete {
+				ops = append(ops, dropList(g.Group, e.Address))
+			}
+			if _, err := a.run(ctx, checks, ops...); err != nil {
 				return err
 			}
 			turns <- struct{}{}
@@ -166,7 +179,10 @@ func (a *App) rotateAfter(ctx context.Context, grants []Grant, checks []client.C
 			return a.Rotate(ctx, g.Group)
 		})
 	}
-	return unfinished(all.Wait())
+	if err := all.Wait(); err != nil {
+		return unfinished(err)
+	}
+	return a.voidPlaces(ctx, grants)
 }
 
 // unfinished is for a step that follows others, so that no error says that nothing has changed.
@@ -224,5 +240,5 @@ func Spent(err error) error {
 }
 
 func errSpent() error {
-	return client.Errorf(client.CodeNotFound, "the invitation has been used, has expired or was withdrawn: ask the app's owner to reset the member")
+	return client.Errorf(client.CodeNotFound, "the invitation has been used, has expired or was withdrawn: ask the app's owner to reset the member, or an officer for another")
 }

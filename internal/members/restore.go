@@ -44,6 +44,8 @@ type Backup struct {
 	Entries map[string][]byte
 	// Groups are those in which each address has a grant.
 	Groups map[wire.ShortID][]string
+	// Passes has the roster's list of each address that has one.
+	Passes map[wire.ShortID][]byte
 	// Ledgers are by currency.
 	Ledgers map[string]Ledger
 }
@@ -101,6 +103,9 @@ func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool)
 		wanted := b.grantsFor(e, now)
 		done.Moved = done.Moved || now.Pass != 0 && now.Address != e.Address
 		done.Address, done.Accounts, done.Values = e.Address, e.Accounts, map[string][]byte{e.key: put(e.key, e).Value}
+		if err := a.restoreList(ctx, e, now, b.Passes[e.Address], &done); err != nil {
+			return err
+		}
 		var ops []client.Op
 		for batch := range slices.Chunk(wanted, recordsAtOnce) {
 			var gets []client.Op
@@ -118,13 +123,43 @@ func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool)
 			}
 		}
 		if now.version == 0 || !bytes.Equal(done.Values[e.key], put(e.key, now).Value) {
-			if done.Written[e.key] = true; len(ops) == 0 {
-				return a.save(ctx, e, nil)
+			if done.Written[e.key] = true; len(ops) == 0 || now.version == 0 {
+				if err := a.save(ctx, e, nil); err != nil {
+					return err
+				}
 			}
 		}
-		return inBatches(ops, func(batch []client.Op) error { return a.save(ctx, e, nil, batch...) })
+		return inBatches(ops, func(batch []client.Op) error { return a.saveGrants(ctx, e, nil, batch...) })
 	})
 	return done, err
+}
+
+// restoreList writes the backup's list of passes only if the roster has none for the member's pass. It comes before any grant.
+func (a *App) restoreList(ctx context.Context, e, now *entry, saved []byte, done *Restored) error {
+	if e.standing = now.standing; e.Address != now.Address {
+		if now.standing.granted {
+			if _, err := a.run(ctx, []client.Check{e.unchanged()}, revoke(client.Roster, now.Address), dropList(client.Roster, now.Address)); err != nil {
+				return err
+			}
+		}
+		if err := a.readStanding(ctx, e); err != nil {
+			return err
+		}
+		e.standing.granted = true
+	}
+	key := passesKey(client.Roster, e.Address)
+	var list txn.Passes
+	if !e.hasList() && e.Pass != 0 && json.Unmarshal(saved, &list) == nil && list.Issued == e.Pass {
+		results, err := a.run(ctx, []client.Check{e.listUnchanged(), e.unchanged()}, put(key, list))
+		if err != nil {
+			return err
+		}
+		e.standing.passes, e.standing.version, done.Written[key] = list, results[0].Version, true
+	}
+	if done.Values[key] = nil; e.hasList() {
+		done.Values[key] = put(key, e.standing.passes).Value
+	}
+	return nil
 }
 
 func (b *Backup) entryFor(name string, now *entry, replace bool) (*entry, error) {
@@ -196,5 +231,5 @@ func (e *entry) limitTo(now *entry) {
 			accounts = append(accounts, Account{saved.Currency, min(saved.CreditLimit, held.CreditLimit), min(saved.BudgetBytes, held.BudgetBytes)})
 		}
 	}
-	e.Pass, e.Grants, e.Accounts = now.Pass, grants, accounts
+	e.Pass, e.Role, e.Reserved, e.Grants, e.Accounts = now.Pass, now.Role, now.Reserved, grants, accounts
 }

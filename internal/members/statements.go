@@ -143,7 +143,7 @@ func (b book) statement(ctx context.Context, from, to wire.Time) (Statement, err
 			return Statement{}, &client.Error{Code: client.CodeUnavailable, Message: errRewritten.Error(), Cause: errRewritten}
 		}
 	}
-	// An account opens at 0. So if no payment is known to precede a balance, an import or earlier rules have lost the dates of some.
+	// An account opens at 0. So if no payment is known to precede a balance, earlier rules have trimmed some.
 	latest := txn.ParseHistoryTally(first.Value).Latest
 	s := Statement{Address: now.Address, Opening: before, Closing: before, Trimmed: latest != 0 && latest >= from || latest == 0 && before != 0}
 	for _, p := range entries {
@@ -260,7 +260,7 @@ func (b book) newsSince(ctx context.Context, cursor uint64) (news AccountNews, e
 	}
 	news = AccountNews{Balance: balance, More: got[0].More, Cursor: got[0].Version}
 	if news.Entries, err = paymentsOf(got[0].Items); news.More && err == nil {
-		news.Cursor = news.Entries[len(news.Entries)-1].ID
+		news.Cursor = got[0].Items[len(got[0].Items)-1].ID
 	}
 	return news, err
 }

@@ -124,6 +124,9 @@ func TestAStatementSaysIfItsPeriodHasBeenTrimmed(t *testing.T) {
 		require.Equal(t, []any{true, false, payments}, []any{early.Trimmed, later.Trimmed, len(later.Entries)})
 		c.must(c.ada.Do(pay(c.bo, 1)))
 	}
+	history, err := c.ada.Members().History(t.Context(), "", coin, 0, 0)
+	require.NoError(t, err)
+	require.Len(t, history.Entries, 2)
 }
 
 func TestOnlyAnAccountsHolderAndTheOwnerHaveItsStatement(t *testing.T) {
@@ -138,4 +141,23 @@ func TestOnlyAnAccountsHolderAndTheOwnerHaveItsStatement(t *testing.T) {
 	s, err := c.admin.Statement(t.Context(), "ada", coin, time.Time{}, c.Now())
 	require.NoError(t, err)
 	require.EqualValues(t, -7, s.Closing)
+}
+
+func TestAPayeeHearsOfAPaymentAtOnce(t *testing.T) {
+	t.Parallel()
+	c := spreadClub(t)
+	var funds int64
+	var watcher *client.Watcher
+	key := client.Record{Kind: txn.RecordFunds, Of: client.AccountGroup(addressOf(c.bo), coin)}.Key()
+	watcher = c.bo.Client.WatchRecord(key, c.bo.Timeout, func(got client.Result, err error) {
+		require.NoError(t, err)
+		funds = got.Number
+		watcher.Next()
+	})
+	for paid := range int64(5) {
+		c.Run(3 * time.Second)
+		c.must(c.eve.Do(pay(c.bo, 1)))
+		c.Run(500 * time.Millisecond)
+		require.Equal(t, 108+paid, funds)
+	}
 }

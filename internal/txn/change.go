@@ -8,9 +8,9 @@ type Change struct {
 	Name wire.Name
 }
 
-// noteChange passes over a key that has only been locked or unlocked.
+// noteChange passes over a key that has only been locked or unlocked, and every record but an account's funds.
 func (b *block) noteChange(c *cell) {
-	if c.head.Version != c.before.Version && !isLoanKey(c.key) && !IsRecord(c.name) {
+	if c.head.Version != c.before.Version && !isLoanKey(c.key) && (!IsRecord(c.name) || isRecordOf(RecordFunds, c.name)) {
 		b.changes = append(b.changes, Change{idOf(c.key, 0), c.name})
 	}
 }

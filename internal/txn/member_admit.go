@@ -40,7 +40,7 @@ func OwnID(grant *wire.Grant, id wire.ID) wire.ID {
 }
 
 func actsAs(pass, claimed *wire.Acting) bool {
-	return claimed != nil && claimed.Member == pass.Member && claimed.Pass == pass.Pass
+	return claimed != nil && claimed.Member == pass.Member && claimed.Pass == pass.Pass && claimed.Own == pass.Own
 }
 
 func memberProblem(pass *wire.Acting, t *wire.Txn) string {
@@ -49,7 +49,7 @@ func memberProblem(pass *wire.Acting, t *wire.Txn) string {
 		return "the request does not name the pass that signed it"
 	case Writes(t) && wire.ShortIDOf(t.ID[:]) != pass.Member:
 		return "a member's request ids begin with its address"
-	case isWithdrawal(t) || isTaking(t) || isMembersLoan(t):
+	case isWithdrawal(t) || isTaking(t) || isMembersLoan(t) || changesPasses(t):
 		return ""
 	}
 	var payee wire.Check
@@ -81,15 +81,15 @@ func bearsByline(pass *wire.Acting, op *wire.Op) bool {
 	return (!hasValue || BylineOf(op.Value).Author == pass.Member) && (!makesKey(op) || BylineOf(op.Label).Author == pass.Member)
 }
 
-// mayName keeps a member's gets from others' grants.
+// mayName keeps a member's gets from others' grants and passes.
 func mayName(pass *wire.Acting, name wire.Name) bool {
-	_, id := RecordOf(name)
-	return id == 0 || name == RecordName(name.Group, RecordGrant, pass.Member)
+	kind, id := RecordOf(name)
+	return id == 0 || id == pass.Member && (kind == RecordGrant || kind == RecordPasses)
 }
 
 func permitsMembersQuery(pass *wire.Acting, q *wire.Query) error {
 	allowed := func(op wire.Op) bool {
-		return len(op.Label) == 0 && (op.Kind == wire.OpGet && mayName(pass, op.Name) || op.Kind == wire.OpList && !IsRecord(op.Name))
+		return len(op.Label) == 0 && (op.Kind == wire.OpGet && (mayName(pass, op.Name) || isRosterGrant(op.Name)) || op.Kind == wire.OpList && !IsRecord(op.Name))
 	}
 	if !actsAs(pass, q.Acting) || slices.ContainsFunc(q.Ops, func(op wire.Op) bool { return !allowed(op) }) {
 		return reject(wire.ReasonDenied, "a member reads only its groups' keys, as they are now and in its own name")
@@ -113,7 +113,7 @@ func isPayment(pass *wire.Acting, ops []wire.Op) bool {
 	from, to, amount := AccountGroup(currency, pass.Member), ops[1].Name.Group, ops[1].Amount
 	tells := func(entry []byte) bool {
 		p := ParsePayment(entry)
-		return p.Author == pass.Member && p.Pass == pass.Pass && p.To == payee && p.Amount == amount && p.Time == 0 && !p.Long &&
+		return p.Author == pass.Member && p.Pass == pass.Signer() && p.To == payee && p.Amount == amount && p.Time == 0 && !p.Long &&
 			len(entry) == len(ops[2].Value) && len(p.Note) <= MaxNoteBytes+SealBytes
 	}
 	return amount > 0 && amount <= MaxAmount && from != to && tells(ops[2].Value) && tells(ops[3].Value) && sameOps(ops[:PaymentOps], []wire.Op{

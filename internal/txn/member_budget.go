@@ -178,13 +178,13 @@ func (p *part) withinBudget(overhead int, overdraft int64) bool {
 
 // crowdedBy reports whether an entry's pass has its part of the lane already, so that one member's flood refuses only that member.
 func (l *lane) crowdedBy(entry *wire.Entry) bool {
-	device := entry.Signed.Grant.Device
-	if l == nil || device == nil || device.Member == 0 {
+	pass := entry.Signed.Grant.Pass()
+	if l == nil || pass == (wire.Key{}) {
 		return false
 	}
 	queued := 0
 	for _, w := range l.waiters {
-		if w.entry.Signed.Grant.Holder() == device.Key {
+		if w.entry.Signed.Grant.Pass() == pass {
 			queued += w.cost
 		}
 	}

@@ -28,7 +28,7 @@ func (p *part) barWithOthers() bool {
 
 // sharedFloor is the latest deadline that the member's shared marks bar at the attempt's positions.
 func (p *part) sharedFloor() (floor wire.Time) {
-	for i := 0; p.txn.Acting.ByMember() && !p.traceless() && i < len(p.memos); i++ {
+	for i := 0; p.txn.Acting.ByMember() && !p.traceless() && !p.strikes() && i < len(p.memos); i++ {
 		floor = max(floor, p.sharedMark(p.memos[i].at, p.txn.Acting.Member).Floor)
 	}
 	return floor

@@ -117,7 +117,12 @@ func paymentDate(t *wire.Txn) wire.Time {
 
 // enter gives an op as it is stored. If that adds to a history, it also gives the history's new tally.
 func (p *part) enter(c *cell, op *wire.Op) (stored *wire.Op, tally []byte) {
-	if op.Kind != wire.OpInsert || !isRecordOf(RecordHistory, op.Name) || len(op.Value) < paymentBytes {
+	switch {
+	case !isRecordOf(RecordHistory, op.Name):
+		return op, nil
+	case op.Kind == wire.OpTrim && c.head.Kind == wire.KindCollection && c.refusesTrim(op).verdict == 0:
+		return c.leaveStub(&p.draft, op), nil
+	case op.Kind != wire.OpInsert || len(op.Value) < paymentBytes:
 		return op, nil
 	}
 	payment, before := ParsePayment(op.Value), ParseHistoryTally(c.head.Value)
@@ -132,6 +137,24 @@ func (p *part) enter(c *cell, op *wire.Op) (stored *wire.Op, tally []byte) {
 	stored.Value = payment.Encode()
 	after := HistoryTally{before.Net + payment.netFor(c.name.Group), max(before.Latest, payment.Time), max(before.Disorder, before.Latest-payment.Time)}
 	return stored, after.encode()
+}
+
+// leaveStub turns the last entry that a trim would drop into one with no payer, and the latest date of them all. An export then
+// shows the trim too. It gives the trim of the rest.
+func (c *cell) leaveStub(d *draft, trim *wire.Op) *wire.Op {
+	within := itemsBetween(c.key, c.head.Trimmed, max(trim.Item, c.head.Trimmed))
+	within.Backward = true
+	dropped, _, _ := readItems(d.reader(), within, 1, pageBytes)
+	if len(dropped) == 0 || len(dropped[0].Value) < paymentBytes {
+		return trim
+	}
+	last := ParsePayment(dropped[0].Value)
+	stub := Payment{Time: max(last.Time, last.Before.Latest), Long: last.Long, Before: last.Before}
+	stub.Before.Net += last.netFor(c.name.Group)
+	c.setItem(d, itemKey(c.key, dropped[0].ID), encodeItem(dropped[0].Value), encodeItem(stub.Encode()))
+	rest := *trim
+	rest.Item = dropped[0].ID - 1
+	return &rest
 }
 
 // wantsPeriod reports whether a get asks for a history's entries that may be dated from Min until before Max.
@@ -151,6 +174,10 @@ func (c *cell) readPeriod(state kv.Reader, op *wire.Op, result *wire.OpResult, r
 	state.Scan(itemsBetween(c.key, after, math.MaxUint64), func(key, value []byte) bool {
 		item := decodeItem(key, value)
 		payment, size := ParsePayment(item.Value), len(value)+idBytes
+		if payment.Author == 0 && payment.Amount == 0 { // see leaveStub
+			told.Latest = max(told.Latest, payment.Time)
+			return true
+		}
 		if payment.Long && payment.Before.Latest-whole.Disorder >= wire.Time(*op.Max) {
 			return false
 		}

@@ -27,12 +27,14 @@ const (
 	RecordHistory RecordKind = 'h'
 	// RecordMember is a value that only the owner reads.
 	RecordMember RecordKind = 'm'
+	// RecordPasses is a value: the Passes that may use one member's grant.
+	RecordPasses RecordKind = 'p'
 )
 
 // recordMark begins a record's name, which so sorts after the group's other keys.
 const recordMark = "\xff\xff\xff\xff\xff\xff\xff"
 
-// RecordName names a record of a group. Only grants and members have an id.
+// RecordName names a record of a group. Only grants, passes and members have an id.
 func RecordName(group wire.ID, kind RecordKind, id wire.ShortID) wire.Name {
 	return wire.Name{Group: group, Key: wire.ID(id.Append(append([]byte(recordMark), byte(kind))))}
 }
@@ -104,18 +106,21 @@ const (
 	RightAccount
 	// RightTake only gets the grant itself, and deletes it in the same transaction. An invitation is such a grant.
 	RightTake
+	// RightOfficer, in the Roster, looks up members' groups and suspends their passes. Other members have RightRead there.
+	RightOfficer
 )
 
-func (r Right) reads() bool { return r >= RightRead && r <= RightAccount }
+func (r Right) reads() bool { return r >= RightRead && r <= RightAccount || r == RightOfficer }
 
 // Rights is a grant's value. Its length is fixed by that of Sealed, so an app with no room can still change secrets.
 type Rights struct {
 	// Generation is the newest that Sealed opens.
 	Generation Generation
 	Right      Right
-	// Pass is the only one of the member's that may use it.
+	// Pass is the one that the owner issued. The member's Passes may say that others use it instead.
 	Pass   wire.ShortID
 	Budget int64
+	// Sealed has the group's secrets, or in the Roster, the ids of the member's groups.
 	Sealed []byte
 }
 

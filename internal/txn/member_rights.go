@@ -26,6 +26,8 @@ type standing struct {
 	group wire.ID
 	// unsettled is whether the owner is changing it.
 	unsettled bool
+	// passes are those that may use it.
+	passes []wire.ID
 }
 
 func recordKey(app wire.ID, name wire.Name) []byte { return headKey(name.Position(app), app, name) }
@@ -36,9 +38,12 @@ func grantKey(app, group wire.ID, member wire.ShortID) []byte {
 
 func standingOf(state kv.Reader, app, group wire.ID, pass *wire.Acting) standing {
 	head := decodeHead(state.Get(grantKey(app, group, pass.Member)))
-	s := standing{ParseRights(head.Value), group, changing(head)}
-	if s.Pass != pass.Pass {
-		s.Rights = Rights{}
+	s := standing{Rights: ParseRights(head.Value), group: group, unsettled: changing(head)}
+	if s.Pass == pass.Pass { // the owner changes a list that counts only with its grant, so it is as settled
+		s.passes = ParsePasses(decodeHead(state.Get(passesKey(app, group, pass.Member))).Value).Under(s.Pass).Own
+	}
+	if !slices.Contains(s.passes, pass.Own) {
+		s.Rights, s.passes = Rights{}, nil
 	}
 	return s
 }
@@ -93,7 +98,10 @@ func (p *part) lacksRight() bool {
 			p.result.Verdict = wire.VerdictWait
 			return true
 		}
-		why = p.breach()
+		if why = p.breach(); why.verdict == wire.VerdictWait {
+			p.result.Verdict = wire.VerdictWait
+			return true
+		}
 	}
 	if why.verdict == 0 && !p.sealedRightly() {
 		why = oldSecret
@@ -108,6 +116,8 @@ func (p *part) breach() failure {
 	switch {
 	case isLoan(p.txn):
 		return p.loanBreach()
+	case changesPasses(p.txn):
+		return p.passesBreach()
 	case isTaking(p.txn) && p.standings()[0].Right == RightTake:
 		return failure{}
 	}
@@ -146,7 +156,7 @@ func (r Right) allows(op *wire.Op) bool {
 
 // trespasses reports whether a member that may only post would change what is not its own.
 func (p *part) trespasses(c *cell, op *wire.Op) bool {
-	if !p.txn.Acting.ByMember() || op.Kind == wire.OpLend || p.standingAt(c).Right != RightPost {
+	if !p.txn.Acting.ByMember() || op.Kind == wire.OpLend || IsRecord(c.name) || p.standingAt(c).Right != RightPost {
 		return false
 	}
 	written := c.head.Value
@@ -243,6 +253,8 @@ func (p *part) mayHold(c *cell) bool {
 		return true
 	case isLoanKey(c.key):
 		return c.want.Delta <= 0
+	case c.name == AsOfficer.Name:
+		return p.standingAt(c).Right == RightOfficer
 	case IsRecord(c.name):
 		return p.standingAt(c).Right == RightAccount && (c.want.Mode == wire.ModeAdd || c.want.Mode == wire.ModeInsert)
 	}
@@ -258,7 +270,7 @@ func mayRead(state kv.Reader, q *wire.Query) (may, settled bool) {
 			continue
 		}
 		s := standingOf(state, q.App, name.Group, q.Acting)
-		if !s.Right.reads() {
+		if !s.Right.reads() || !s.mayLookUp(state, q, &q.Ops[i]) {
 			return false, !s.unsettled
 		}
 		settled = settled && !s.unsettled
@@ -289,5 +301,7 @@ func (v *View) refusal(q *wire.Query) (a wire.Answer, ok, refused bool) {
 }
 
 func touchesGrants(layer *kv.Layer, q *wire.Query) bool {
-	return q.Acting.ByMember() && slices.ContainsFunc(q.Ops, func(op wire.Op) bool { return layer.Changed(grantKey(q.App, op.Name.Group, q.Acting.Member)) })
+	return q.Acting.ByMember() && slices.ContainsFunc(q.Ops, func(op wire.Op) bool {
+		return layer.Changed(grantKey(q.App, op.Name.Group, q.Acting.Member)) || layer.Changed(passesKey(q.App, op.Name.Group, q.Acting.Member))
+	})
 }

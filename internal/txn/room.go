@@ -40,7 +40,7 @@ func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
 // checkRoom checks what run did, and what a yes to it would store, against the limits on growth.
 // Pending intents may carry a group somewhat past its limit.
 func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
-	if p.traceless() || p.onlyErases(results) {
+	if p.traceless() || p.onlyErases(results) || p.strikes() {
 		return failure{}
 	}
 	var growth int64
@@ -60,6 +60,9 @@ func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
 	}
 	if isLoan(p.txn) {
 		return p.checkLoan(overhead)
+	}
+	if changesPasses(p.txn) { // a reader cannot borrow, and the grants bound such lists
+		growth = 0
 	}
 	if growth < 0 || p.reads {
 		return p.roomFor(growth, overhead, reliefOverdraft)

@@ -3,6 +3,9 @@ package txnjson
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -48,9 +51,8 @@ type (
 		Currency string `json:"currency"`
 	}
 	openArguments struct {
-		closeArguments
-		CreditLimit Int  `json:"credit_limit"`
-		Budget      *Int `json:"budget_bytes"`
+		Name string `json:"name"`
+		accountArguments
 	}
 	trimArguments struct {
 		closeArguments
@@ -64,6 +66,25 @@ type (
 		balanceArguments
 		Last   *Int   `json:"last"`
 		Before Serial `json:"before"`
+	}
+	reserveArguments struct {
+		Role     string             `json:"role"`
+		Count    *Int               `json:"count"`
+		Grants   []ringcohort.Grant `json:"grants"`
+		Accounts []accountArguments `json:"accounts"`
+		Expires  *Int               `json:"expires_ms"`
+	}
+	accountArguments struct {
+		Currency    string `json:"currency"`
+		CreditLimit Int    `json:"credit_limit"`
+		Budget      *Int   `json:"budget_bytes"`
+	}
+	admitArguments struct {
+		Role string `json:"role"`
+		Name string `json:"name"`
+	}
+	suspendArguments struct {
+		Member string `json:"member"`
 	}
 	statementArguments struct {
 		balanceArguments
@@ -85,6 +106,10 @@ func (a resetArguments) life() (life time.Duration, err error) {
 		}
 	}
 	return life, nil
+}
+
+func (a accountArguments) terms() ringcohort.Account {
+	return ringcohort.Account{Currency: a.Currency, CreditLimit: int64(a.CreditLimit), BudgetBytes: int64(orZero(neverZero(a.Budget)))}
 }
 
 // ParseDate reads a time in RFC 3339, or a day, which begins at midnight in UTC. It gives the zero time for nil.
@@ -136,12 +161,39 @@ var memberCalls = map[string]memberCall{
 		}
 		return nothing{}, db.RemoveMember(ctx, a.Name, orZero(a.Group))
 	}),
+	"reserve": taking(func(ctx context.Context, db *ringcohort.Client, a reserveArguments) (any, error) {
+		life, err := resetArguments{Expires: a.Expires}.life()
+		if err != nil {
+			return nil, err
+		}
+		role := ringcohort.Role{Name: a.Role, Grants: a.Grants}
+		for _, account := range a.Accounts {
+			role.Accounts = append(role.Accounts, account.terms())
+		}
+		names, err := db.Reserve(ctx, role, countOf(a.Count), life)
+		return Reserved{names}, err
+	}),
+	"admit": taking(func(ctx context.Context, db *ringcohort.Client, a admitArguments) (any, error) {
+		return db.Admit(ctx, a.Role, a.Name)
+	}),
+	"suspend": taking(func(ctx context.Context, db *ringcohort.Client, a suspendArguments) (any, error) {
+		return nothing{}, db.Suspend(ctx, a.Member)
+	}),
+	"spare": taking(func(ctx context.Context, db *ringcohort.Client, _ nothing) (any, error) {
+		file, err := textOf(db.Spare(ctx))
+		return struct {
+			File string `json:"file"`
+		}{file}, err
+	}),
+	"take_over": taking(func(ctx context.Context, db *ringcohort.Client, _ nothing) (any, error) {
+		return nothing{}, db.TakeOver(ctx)
+	}),
 	"members": taking(func(ctx context.Context, db *ringcohort.Client, _ nothing) (any, error) {
 		all, err := db.Members(ctx)
 		return Members{all}, err
 	}),
 	"open_account": taking(func(ctx context.Context, db *ringcohort.Client, a openArguments) (any, error) {
-		return nothing{}, db.OpenAccount(ctx, a.Name, ringcohort.Account{Currency: a.Currency, CreditLimit: int64(a.CreditLimit), BudgetBytes: int64(orZero(neverZero(a.Budget)))})
+		return nothing{}, db.OpenAccount(ctx, a.Name, a.terms())
 	}),
 	"close_account": taking(func(ctx context.Context, db *ringcohort.Client, a closeArguments) (any, error) {
 		return nothing{}, db.CloseAccount(ctx, a.Name, a.Currency)
@@ -177,17 +229,25 @@ type Members struct {
 	Members []ringcohort.Member `json:"members"`
 }
 
+// Reserved has the names of some places.
+type Reserved struct {
+	Names []string `json:"names"`
+}
+
 // CallMembers makes one of the calls on members and accounts, which is named as in Go but in snake case. Its arguments are a JSON object.
 func CallMembers(ctx context.Context, db *ringcohort.Client, name string, arguments []byte) (any, error) {
 	if memberCalls[name] == nil {
-		return nil, Invalid("unknown call %.40q: use invite, grant, remove_member, reset_member, members, open_account, close_account, trim_history, balance, history, statement or report", name)
+		return nil, Invalid("unknown call %.40q: use one of %s", name, strings.Join(slices.Sorted(maps.Keys(memberCalls)), ", "))
 	}
 	return memberCalls[name](ctx, db, arguments)
 }
 
 // Join uses an invitation up, and gives the text of the member's file.
 func Join(ctx context.Context, invitation string, options ...ringcohort.Option) (string, error) {
-	app, err := ringcohort.Join(ctx, invitation, options...)
+	return textOf(ringcohort.Join(ctx, invitation, options...))
+}
+
+func textOf(app *ringcohort.App, err error) (string, error) {
 	if err != nil {
 		return "", err
 	}

@@ -90,6 +90,7 @@ type op struct {
 	Keep    *Int    `json:"keep,omitzero"`
 	TTL     *Int    `json:"ttl_ms,omitzero"`
 	KeepTTL *bool   `json:"keep_ttl,omitzero"`
+	Author  *string `json:"author,omitzero"`
 
 	Currency *string `json:"currency,omitzero"`
 	To       *string `json:"to,omitzero"`
@@ -100,13 +101,13 @@ type op struct {
 // opFields lists the fields that each op needs and those that it may have, besides its key.
 var opFields = map[ringcohort.OpKind]struct{ needs, may []string }{
 	"get":     {may: []string{"after", "limit", "last", "before"}},
-	"put":     {needs: []string{"value"}, may: []string{"ttl_ms", "keep_ttl"}},
+	"put":     {needs: []string{"value"}, may: []string{"ttl_ms", "keep_ttl", "author"}},
 	"delete":  {},
 	"add":     {needs: []string{"amount"}, may: []string{"min", "max", "ttl_ms"}},
-	"append":  {needs: []string{"value"}, may: []string{"ttl_ms", "keep"}},
-	"insert":  {needs: []string{"value"}, may: []string{"ttl_ms"}},
+	"append":  {needs: []string{"value"}, may: []string{"ttl_ms", "keep", "author"}},
+	"insert":  {needs: []string{"value"}, may: []string{"ttl_ms", "author"}},
 	"remove":  {needs: []string{"item"}},
-	"replace": {needs: []string{"item", "value"}},
+	"replace": {needs: []string{"item", "value"}, may: []string{"author"}},
 	"trim":    {may: []string{"item", "keep"}},
 	"expire":  {needs: []string{"ttl_ms"}},
 	"persist": {},
@@ -162,7 +163,7 @@ func (o *op) decode() (decoded ringcohort.Op, err error) {
 	decoded = ringcohort.Op{
 		Kind: o.Op, Blinded: o.Blinded, Amount: int64(orZero(o.Amount)), Min: (*int64)(o.Min), Max: (*int64)(o.Max),
 		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: countOf(o.Limit), KeepTTL: orZero(o.KeepTTL),
-		Last: countOf(o.Last), Before: uint64(orZero(o.Before)), Keep: countOf(o.Keep),
+		Last: countOf(o.Last), Before: uint64(orZero(o.Before)), Keep: countOf(o.Keep), Author: orZero(o.Author),
 	}
 	if o.TTL != nil {
 		if decoded.TTL, err = TTLOf(int64(*o.TTL)); err != nil {
@@ -202,9 +203,9 @@ func (o *op) checkFields() error {
 	}
 	given := []bool{
 		o.Given(), o.Amount != nil, o.Min != nil, o.Max != nil, o.Item != nil, o.After != nil, o.Limit != nil, o.TTL != nil, o.KeepTTL != nil,
-		o.Last != nil, o.Before != nil, o.Keep != nil, o.Currency != nil, o.To != nil, o.From != nil, o.Note != nil,
+		o.Last != nil, o.Before != nil, o.Keep != nil, o.Currency != nil, o.To != nil, o.From != nil, o.Note != nil, o.Author != nil,
 	}
-	for i, name := range strings.Fields("value amount min max item after limit ttl_ms keep_ttl last before keep currency to from note") {
+	for i, name := range strings.Fields("value amount min max item after limit ttl_ms keep_ttl last before keep currency to from note author") {
 		needed := slices.Contains(fields.needs, name)
 		if needed && !given[i] {
 			return fmt.Errorf("(%s) needs %q", o.Op, name)

@@ -53,6 +53,8 @@ type leaseID struct {
 
 type lease struct {
 	leaseID
+	// payer is the same for all of a member's passes.
+	payer   wire.Key
 	to      host.Addr
 	app     wire.ID
 	cohort  wire.Hash
@@ -143,7 +145,7 @@ func (t *Table) Receive(from host.Sender, m *wire.Watch) {
 	if len(m.Names) == 0 {
 		return
 	}
-	l := &lease{leaseID: id, to: from.Addr, app: from.Grant.Card.App, cohort: m.Cohort, names: m.Names, renewed: t.host.Elapsed()}
+	l := &lease{leaseID: id, payer: cmp.Or(from.Grant.Pass(), from.ID), to: from.Addr, app: from.Grant.Card.App, cohort: m.Cohort, names: m.Names, renewed: t.host.Elapsed()}
 	switch seat, serving := t.arcs.Serving(m.Cohort); {
 	case !serving:
 		t.sendMoved(l)
@@ -163,7 +165,7 @@ func without(names, others []wire.Name) []wire.Name {
 
 func (t *Table) hasRoom(grant *wire.Grant, l *lease) bool {
 	n := len(l.names)
-	return n <= MaxNames && t.ofApp[l.app]+n <= tableNames-t.names-n && (grant.Device == nil || t.ofHolder[l.holder]+n <= deviceNames)
+	return n <= MaxNames && t.ofApp[l.app]+n <= tableNames-t.names-n && (grant.Device == nil || t.ofHolder[l.payer]+n <= deviceNames)
 }
 
 func mayRead(grant *wire.Grant, seat Seat, names []wire.Name) bool {
@@ -201,7 +203,7 @@ func (t *Table) drop(l *lease) {
 func (t *Table) count(l *lease, names int) {
 	t.names += names
 	t.ofApp.add(l.app, names)
-	t.ofHolder.add(l.holder, names)
+	t.ofHolder.add(l.payer, names)
 }
 
 // Committed notes what a block has changed. The hints go in a later event, after the block's own work.

@@ -97,7 +97,7 @@ type CardRecord struct {
 // Device is an app's own card for one of its devices.
 type Device DeviceFields
 
-// DeviceFields are a Device's, which is encoded without an empty Snapshots and Member.
+// DeviceFields are a Device's, which is encoded without an empty Snapshots, Member and Issuer.
 type DeviceFields struct {
 	Key Key `json:"key"`
 	// Groups are the blinded groups that it may use; none means all.
@@ -110,22 +110,24 @@ type DeviceFields struct {
 	Snapshots bool `json:"snapshots,omitempty"`
 	// Member makes the card that member's pass, which gives no right by itself.
 	Member ShortID `json:"member,omitempty"`
+	// Issuer is nil unless a member has made the card.
+	Issuer *Issuer `json:"issuer,omitempty"`
 }
 
-// MarshalMsg leaves out an empty Snapshots and Member.
+// MarshalMsg leaves out an empty Snapshots, Member and Issuer.
 func (d *Device) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*DeviceFields)(d), !d.Snapshots, d.Member == 0)
+	return appendOptional(buf, (*DeviceFields)(d), !d.Snapshots, d.Member == 0, d.Issuer == nil)
 }
 
 // UnmarshalMsg reads a Device with or without those.
 func (d *Device) UnmarshalMsg(data []byte) ([]byte, error) {
-	d.Snapshots, d.Member = false, 0
-	return parseFields(data, (*DeviceFields)(d), 5, 7)
+	d.Snapshots, d.Member, d.Issuer = false, 0, nil
+	return parseFields(data, (*DeviceFields)(d), 5, 8)
 }
 
-// Msgsize counts nothing for an empty Member, since the results of stored blocks depend on it.
+// Msgsize counts nothing for an empty Member and Issuer, since the results of stored blocks depend on it.
 func (d *Device) Msgsize() int {
-	return (*DeviceFields)(d).Msgsize() - countOmitted(d.Member == 0)*d.Member.Msgsize()
+	return (*DeviceFields)(d).Msgsize() - countOmitted(d.Member == 0)*d.Member.Msgsize() - countOmitted(d.Issuer == nil)
 }
 
 // Grant is the cards that lead from the stewards to one key.
@@ -148,10 +150,13 @@ func (g *Grant) Holder() Key {
 	return g.Card.Key
 }
 
-// Pass is the key of a member's pass, and otherwise zero. Members do not trust each other, as an app's other devices do.
+// Pass is the key of the pass that a member was issued, and otherwise zero. Members do not trust each other, as an app's other devices do.
 func (g *Grant) Pass() Key {
 	if g == nil || g.Device == nil || g.Device.Member == 0 {
 		return Key{}
+	}
+	if g.Device.Issuer != nil {
+		return g.Device.Issuer.Key
 	}
 	return g.Device.Key
 }

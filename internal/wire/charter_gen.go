@@ -269,8 +269,8 @@ func (z *Council) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeviceFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -300,6 +300,15 @@ func (z *DeviceFields) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
 		return
+	}
+	if z.Issuer == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Issuer.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuer")
+			return
+		}
 	}
 	return
 }
@@ -386,6 +395,25 @@ func (z *DeviceFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Issuer = nil
+		} else {
+			if z.Issuer == nil {
+				z.Issuer = new(Issuer)
+			}
+			bts, err = z.Issuer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuer")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -405,6 +433,11 @@ func (z *DeviceFields) Msgsize() (s int) {
 		s += z.Groups[za0001].Msgsize()
 	}
 	s += msgp.BoolSize + z.Expires.Msgsize() + z.Signature.Msgsize() + msgp.BoolSize + z.Member.Msgsize()
+	if z.Issuer == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Issuer.Msgsize()
+	}
 	return
 }
 

@@ -1,12 +1,15 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 )
 
-//go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Acting Spent
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple Spent Issuer
+//msgp:vartuple actingFields
+//msgp:ignore Acting
 
 // These records are for apps whose members do not trust each other.
 
@@ -34,10 +37,45 @@ func (s *ShortID) UnmarshalText(text []byte) error {
 
 // Acting says who makes a transaction or query in an app with members. It is in the hashed body, since
 // resolutions are unsigned and most voters see no query's sender. The owner's is all zero.
-type Acting struct {
+type Acting actingFields
+
+type actingFields struct {
+	// Pass is the one that the owner issued.
 	Member, Pass ShortID
 	// Last, unless it is zero, is a group whose arc votes only when it is shown every other yes, and so locks nothing.
 	Last ID
+	// Own begins the key of a card that this pass has signed in turn, or is zero. A member chooses that key, so it needs more bytes.
+	Own ID
+}
+
+// MarshalMsg leaves out a zero Own, which rules before 8 never set.
+func (a *Acting) MarshalMsg(buf []byte) ([]byte, error) {
+	all, err := (*actingFields)(a).MarshalMsg(buf)
+	if a.Own == (ID{}) {
+		const binaryHeader = 2
+		all = trimOptional(all[:len(all)-binaryHeader-len(a.Own)+1], len(buf), true)
+	}
+	return all, err
+}
+
+// UnmarshalMsg reads either form.
+func (a *Acting) UnmarshalMsg(data []byte) ([]byte, error) {
+	a.Own = ID{}
+	return parseOptional(data, (*actingFields)(a), 4)
+}
+
+// Msgsize counts nothing for a zero Own, since the results of stored blocks depend on it.
+func (a *Acting) Msgsize() int {
+	return (*actingFields)(a).Msgsize() - countOmitted(a.Own == ID{})*a.Own.Msgsize()
+}
+
+// Signer begins the key that signs.
+func (a *Acting) Signer() ShortID { return cmp.Or(ShortIDOf(a.Own[:]), a.Pass) }
+
+// Issuer is the pass that has signed a card in its app's place. Its own card has only its Key and the same Member.
+type Issuer struct {
+	Key       Key       `json:"key"`
+	Signature Signature `json:"signature"`
 }
 
 // ByMember is false for the owner, and for nil.
@@ -48,7 +86,13 @@ func (g *Grant) Acting() *Acting {
 	if g.Device == nil || g.Device.Member == 0 {
 		return nil
 	}
-	return &Acting{Member: g.Device.Member, Pass: ShortIDOf(g.Device.Key[:])}
+	issued := g.Pass()
+	acting := &Acting{Member: g.Device.Member, Pass: ShortIDOf(issued[:])}
+	if g.Device.Issuer != nil {
+		acting.Own = ID(g.Device.Key[:])
+		acting.Own[len(acting.Own)-1] |= 1
+	}
+	return acting
 }
 
 // Spent is what one member has used of its budget in one group.

@@ -7,53 +7,43 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Acting) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Issuer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.Member))
-	o = msgp.AppendUint64(o, uint64(z.Pass))
-	o, err = z.Last.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Last")
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Signature.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
 		return
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Acting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Issuer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member")
-			return
-		}
-		z.Member = ShortID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pass")
-			return
-		}
-		z.Pass = ShortID(zb0003)
-	}
-	bts, err = z.Last.UnmarshalMsg(bts)
+	bts, err = z.Key.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Last")
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	bts, err = z.Signature.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
 		return
 	}
 	o = bts
@@ -61,8 +51,8 @@ func (z *Acting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Acting) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize()
+func (z *Issuer) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Signature.Msgsize()
 	return
 }
 
@@ -170,5 +160,92 @@ func (z *Spent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spent) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (2 * (msgp.Int64Size)) + msgp.Int64Size + z.Wanted.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *actingFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Member))
+	o = msgp.AppendUint64(o, uint64(z.Pass))
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o, err = z.Own.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Own")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *actingFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member")
+				return
+			}
+			z.Member = ShortID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pass")
+				return
+			}
+			z.Pass = ShortID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Own.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Own")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *actingFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + z.Own.Msgsize()
 	return
 }

@@ -70,7 +70,7 @@ export class Client {
     return this.items(key, { ...fieldsOf(options), last });
   }
 
-  put(key: string, value: T.Value, options: T.WriteOptions & T.Expiry & { keepTtl?: boolean } = {}): Promise<T.Written> {
+  put(key: string, value: T.Value, options: T.WriteOptions & T.Expiry & T.Authored & { keepTtl?: boolean } = {}): Promise<T.Written> {
     return this.#one({ op: "put", key, value }, options);
   }
 
@@ -186,6 +186,31 @@ export class Client {
   /** Reads all of a currency's balances `at` a time, or now. It needs the app's file, or a device that may export. */
   report(currency: string, options: T.CallOptions & { at?: Date } = {}): Promise<T.Report> {
     return this.#members("report", { ...fieldsOf(options), currency });
+  }
+
+  /** Makes the text of another file with this member's rights. It is senior to this one, and junior to earlier spares. */
+  async spare(options: T.CallOptions = {}): Promise<string> {
+    return (await this.#members<{ file: string }>("spare", options)).file;
+  }
+
+  /** Shuts out every pass that is junior to this one. */
+  async takeOver(options: T.CallOptions = {}): Promise<void> {
+    await this.#members("take_over", options);
+  }
+
+  /** Has an officer take one of a role's invitations. For a week, the same name gives the same one. */
+  admit(role: string, name: string, options: T.CallOptions = {}): Promise<T.Invitation> {
+    return this.#members("admit", { ...fieldsOf(options), role, name });
+  }
+
+  /** Has an officer shut out all the passes of the member with an address, until the owner resets it. */
+  async suspend(member: string, options: T.CallOptions = {}): Promise<void> {
+    await this.#members("suspend", { ...fieldsOf(options), member });
+  }
+
+  /** Has the owner enrol members in advance, for officers to admit. It gives their names. */
+  async reserve(role: string, count: number, options: T.CallOptions & T.Role & { expiresMs?: number } = {}): Promise<string[]> {
+    return (await this.#members<{ names: string[] }>("reserve", { ...fieldsOf(options), role, count })).names;
   }
 
   /**

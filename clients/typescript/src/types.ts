@@ -35,6 +35,11 @@ export interface Expiry {
   ttlMs?: number;
 }
 
+export interface Authored {
+  /** An address. The owner gives it to write a value as that member's, who can then still change it. */
+  author?: string | undefined;
+}
+
 export interface Bounds {
   min?: Amount;
   max?: Amount;
@@ -55,13 +60,13 @@ export type Op =
   | { op: "pay"; currency: string; to: string; amount: Amount; note?: string; from?: string }
   | ({ key: Value } & (
       | ({ op: "get" } & ItemRange)
-      | ({ op: "put"; value: Value; keepTtl?: boolean } & Expiry)
+      | ({ op: "put"; value: Value; keepTtl?: boolean } & Expiry & Authored)
       | { op: "delete" }
       | ({ op: "add"; amount: Amount } & Bounds & Expiry)
-      | ({ op: "append"; value: Value; keep?: number } & Expiry)
-      | ({ op: "insert"; value: Value } & Expiry)
+      | ({ op: "append"; value: Value; keep?: number } & Expiry & Authored)
+      | ({ op: "insert"; value: Value } & Expiry & Authored)
       | { op: "remove"; item: Serial }
-      | { op: "replace"; item: Serial; value: Value }
+      | ({ op: "replace"; item: Serial; value: Value } & Authored)
       | ({ op: "trim" } & ({ item: Serial } | { keep: number }))
       | { op: "expire"; ttlMs: number }
       | { op: "persist" }
@@ -238,6 +243,21 @@ export interface Member {
   unreadable?: boolean;
   grants: { group: string; right: Right; budgetBytes: number }[];
   accounts: { currency: string; creditLimit: bigint; budgetBytes: number }[];
+  /** Of a place that was reserved, which is `waiting` until somebody has joined. */
+  role?: string;
+  waiting?: boolean;
+  /** The name that an officer gave, and her address. */
+  knownAs?: string;
+  admittedBy?: string;
+  /** A pass has been shut out, or all have. They keep its secrets until it is reset. */
+  struck?: boolean;
+  suspended?: boolean;
+}
+
+/** What newcomers of one kind begin with. */
+export interface Role {
+  grants?: { group: string; right: Right; budgetBytes?: number }[];
+  accounts?: { currency: string; creditLimit?: Amount; budgetBytes?: number }[];
 }
 
 export interface Balance {

@@ -253,6 +253,8 @@ export const members: Use = async ({ open, join }, given) => {
   same([accounts.map(({ balance }) => balance), sum], [[-3n, 3n], 0n]);
   await fails(ada.statement("hours", { from: new Date(NaN) }), "invalid");
   await fails(ada.report("hours"), "denied");
+  await owner.put("{board}k", "rewritten", { author: (await owner.get("{board}k")).author });
+  await ada.put("{board}k", "hers again");
   await owner.trimHistory("bo", "hours", paid?.id ?? "");
   await fails(owner.closeAccount("bo", "hours"), "check_failed");
   await fails(owner.removeMember("ada", { group: undefined as unknown as string }), "invalid");

@@ -23,6 +23,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	t.Parallel()
 	const vote, replica = "safety/vote.go", "replica/vote.go"
 	const agreement, seats = "TestNoLiarHarmsAgreement", "TestNoLiarSteersOrFreezesSeats"
+	const club = "TestNoLiarRevivesAPassOrRedatesAPayment"
 	const expiry, words = "TestNoLiarHastensOrUndoesAnExpiry", "TestNoLiarGainsByAWord"
 	// A voter's lock, and the commits that it knows of, guard against a wiped voter's timeout and so against any false one.
 	lock, committed := cut{vote, "v.locked.After(base)", alwaysFalse}, cut{vote, "j.block().record.Height <= v.committed", alwaysFalse}
@@ -56,6 +57,8 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"no word for a payment", words, search.Perjured, []cut{{"txn/word.go", "grant.Acting() == nil", alwaysTrue}, {"txn/word.go", "writesRecord(op)", alwaysFalse}}},
 		{"a word excuses no deadline", words, search.Perjured, []cut{{"txn/vote.go", "p.heard.accepted || p.heard.repeated", orVouched}}},
 		{"a step of a reservation is remembered", "TestNoLiarHandsAReservationBack", search.WrongAnswer, []cut{{"txn/reservation.go", `p.rememberYes(p.nextStamp(), "", 0)`, skipped}}},
+		{"a pass keeps its seniors", club, search.Stopped, []cut{{"txn/member_passes.go", "!slices.Equal(given.Own[:len(seniors)], seniors)", alwaysFalse}}},
+		{"a suspension names the issued pass", club, search.WrongAnswer, []cut{{"txn/member_passes.go", "ParseRights(grant.Value).Pass != issued", alwaysFalse}}},
 		{"a vote has the values that it needs", "TestNoLiarStoresAStubForAValue", search.WrongAnswer, []cut{{"txn/withheld.go", "p.txn.Has(wire.Withheld)", alwaysFalse}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}

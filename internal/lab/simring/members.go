@@ -2,6 +2,7 @@ package simring
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,8 +21,9 @@ func (r *Ring) NewOwner(name string) *App {
 }
 
 // Members gives the calls on an app's members and accounts. Their requests run the world, one at a time.
-func (a *App) Members() *members.App {
-	var turn sync.Mutex
+func (a *App) Members() *members.App { return a.members(new(sync.Mutex)) }
+
+func (a *App) members(turn *sync.Mutex) *members.App {
 	return &members.App{
 		File: a.File, Scheme: a.ring.Genesis.Scheme, Random: rand.NewChaCha8(a.ring.NewSeed()),
 		Now: func() time.Time {
@@ -59,5 +61,19 @@ func (r *Ring) Accept(ctx context.Context, invitation string, machine sim.HostCo
 	if err != nil {
 		return nil, err
 	}
-	return r.Connect(client.OnRingOf(file, guest), machine), nil
+	issued := r.Connect(client.OnRingOf(file, guest), machine)
+	if !file.Unclaimed {
+		return issued, nil
+	}
+	return issued.Claim(ctx, fmt.Sprint(r.NewSeed()))
+}
+
+// Claim starts the client of the pass that replaces a reserved one.
+func (a *App) Claim(ctx context.Context, secret string) (claimed *App, err error) {
+	var turn sync.Mutex
+	_, err = a.members(&turn).Claim(ctx, secret, func(file *client.App) (*members.App, error) {
+		claimed = a.ring.Connect(file, sim.HostConfig{})
+		return claimed.members(&turn), nil
+	})
+	return claimed, err
 }

@@ -29,7 +29,7 @@ type Game struct {
 }
 
 // Games are all that there are.
-var Games = []*Game{Agreement, Shards, Carriers, Closing, Reign, TwoArcs, Words, Edits, Reservations, Seats, NarrowSeats, FullSeats, RaisedSeats, BusySeats, Vacancies, Copies, Heirs, Bridges, WholeCohort, Expiry, Quotas}
+var Games = []*Game{Agreement, Shards, Carriers, Closing, Reign, TwoArcs, Words, Edits, Reservations, Club, Seats, NarrowSeats, FullSeats, RaisedSeats, BusySeats, Vacancies, Copies, Heirs, Bridges, WholeCohort, Expiry, Quotas}
 
 // move is one thing that the liar can do. Its dice decide how.
 type move struct {

@@ -49,6 +49,8 @@ func TestNoLiarGainsByAWord(t *testing.T) { expectNothingFound(t, Words, 40) }
 
 func TestNoLiarStoresAStubForAValue(t *testing.T) { expectNothingFound(t, Edits, 20) }
 
+func TestNoLiarRevivesAPassOrRedatesAPayment(t *testing.T) { expectNothingFound(t, Club, 20) }
+
 func TestNoLiarHandsAReservationBack(t *testing.T) { expectNothingFound(t, Reservations, 20) }
 
 func TestNoLiarKeepsHoldersBehind(t *testing.T) { expectNothingFound(t, BusySeats, 10) }

@@ -58,6 +58,7 @@ type world struct {
 	apps     apps
 	shop     shop
 	perjurer perjurer
+	club     club
 	judge
 	story []string
 }
