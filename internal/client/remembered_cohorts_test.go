@@ -75,10 +75,10 @@ func TestAFirstContactTakesThreeRoundTripsToReadAndFiveToWrite(t *testing.T) {
 	require.Less(t, medianTrips(t, r, sim.HostConfig{}, getOp), 3.6)
 	require.Less(t, medianTrips(t, r, sim.HostConfig{}, addOne), 5.7)
 
-	// A voter has looked every arc up unasked, and still knows them after a restart.
+	// A voter that restarts has every arc's coordinator again after its first few turns of gossip.
 	voter := r.Coordinator(0)
 	voter.Restart()
-	r.Run(500 * time.Millisecond)
+	r.Run(10 * time.Second)
 	asker, named := r.NewApp("shop"), map[ring.Position]wire.Key{}
 	r.Filter(func(_, to *sim.Host, m wire.Message) bool {
 		if located, ok := m.(*wire.Located); ok && to == asker.Host && located.Named > 0 {

@@ -199,7 +199,7 @@ func (c *Courier) learnt(cohort *lineage.Proved) {
 // PullRest calls take with a message, after pulling the rest of its lineage if that was cut to its end,
 // or all of it if its bridges will not do.
 func (c *Courier) PullRest(from host.Addr, m *wire.Located, take func(*wire.Located)) {
-	if m.Lineage != nil && c.directory.LacksRest(m.Lineage) && !c.answersGlance(m) {
+	if m.Lineage != nil && c.directory.LacksRest(m.Lineage) {
 		kept, proof := *m, m.Lineage
 		kept.Lineage = &wire.Lineage{Links: proof.Links, Cohort: proof.Cohort} // its checkpoints are adopted
 		kept = *wire.Own(new(kept), m.Msgsize())

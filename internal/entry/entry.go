@@ -78,8 +78,9 @@ type sight struct {
 	term uint64
 	// holders has the coordinator first.
 	holders []wire.Hint
-	// cert has been checked, or is nil.
+	// cert may be nil. It is checked only once a write would rely on its time instead of a fetch, since most serve only reads.
 	cert             *wire.Cert
+	checked          bool
 	heardAt, askedAt time.Duration
 	// from is its holder, if that one brought a later certificate.
 	from wire.Key
@@ -195,6 +196,19 @@ func (e *Entry) sightAt(at ring.Position) (*lineage.Proved, *sight) {
 	return cohort, nil
 }
 
+// dates reports whether a sight has the certificate of a block after a time, which is 0 for a read.
+func (e *Entry) dates(cohort *lineage.Proved, s *sight, since wire.Time) bool {
+	if s == nil || s.cert == nil || s.cert.Vote.RunTime() <= since {
+		return false
+	}
+	if since != 0 && !s.checked {
+		if s.checked = cohort.CheckCert(e.Trust, s.cert) == nil; !s.checked {
+			s.cert, s.from = nil, wire.Key{}
+		}
+	}
+	return s.cert != nil
+}
+
 // Hear takes an answer to a lookup, whose cohort has been proved.
 func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) {
 	if newest := e.Directory.At(m.Position); newest == nil || newest.ID != cohort.ID || !m.Holds || !cohort.Has(from) ||
@@ -203,12 +217,16 @@ func (e *Entry) Hear(from wire.Key, cohort *lineage.Proved, m *wire.Located) {
 	}
 	s := &sight{term: m.Term, heardAt: e.Host.Elapsed(), askedAt: e.Host.Elapsed()}
 	if last, ok := e.sights.Get(cohort.ID); ok {
-		s.cert = last.cert
+		s.cert, s.checked = last.cert, last.checked
 	}
-	if m.Time != nil && (s.cert == nil || m.Time.Vote.RunTime() > s.cert.Vote.RunTime()) && cohort.CheckCert(e.Trust, m.Time) == nil {
-		s.cert, s.from = wire.Own(m.Time, m.Msgsize()), from
+	later := m.Time != nil && (s.cert == nil || m.Time.Vote.RunTime() > s.cert.Vote.RunTime())
+	if later {
+		s.from = from
 	}
-	if s.cert != nil {
+	if m.Time != nil && (later || !s.checked) && m.Time.Msgsize() <= visitBytes {
+		s.cert, s.checked = wire.Own(m.Time, m.Msgsize()), false
+	}
+	if s.checked {
 		s.term = max(s.term, s.cert.Vote.Round.Term)
 	}
 	for _, member := range cohort.Members() {

@@ -320,6 +320,39 @@ func TestALargeAppsDevicesOverrunNoEntry(t *testing.T) {
 		require.Equal(t, 500, answered)
 		return directions
 	}
-	require.Greater(t, turnedAway(r.Genesis.App("few")), 400)
-	require.Less(t, turnedAway(r.Genesis.AppWithEntries("many")), 40)
+	few, many := turnedAway(r.Genesis.App("few")), turnedAway(r.Genesis.AppWithEntries("many"))
+	require.Less(t, many, 40)
+	require.Less(t, 5*many, few, "a file with only its peers must show the difference")
+}
+
+func TestAnEntryDatesNoWriteByAHoldersForgedCertificate(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	seed, liar := w.seeds[0], wire.Key{}
+	for _, p := range w.Peers {
+		p.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+			located, is := m.(*wire.Located)
+			if !is || to.ID != seed.ID() || located.Time == nil || liar != (wire.Key{}) && liar != p.ID() {
+				return m
+			}
+			forged, cert := *located, *located.Time
+			cert.Quorum.Signatures = make([]wire.Signature, len(cert.Quorum.Signatures))
+			liar, forged.Time = p.ID(), &cert
+			return &forged
+		})
+	}
+	var shown *wire.Cert
+	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		if located, is := m.(*wire.Located); is && from == seed.Host && to == w.office.Host {
+			shown = located.Time
+		}
+		return true
+	})
+	signed := func(lot uint16) bool {
+		w.office.Process().Send(seed.Addr(), &wire.Locate{Position: w.at, Known: lineage.Brief, Wants: wire.WantsShort, Lot: lot, Since: 1})
+		w.Run(2 * time.Second)
+		return shown.Quorum.Signatures[0] != wire.Signature{}
+	}
+	require.False(t, signed(1), "what it has just fetched is for the client to check")
+	require.True(t, signed(2), "it does not keep that, and asks another holder")
 }

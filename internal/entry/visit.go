@@ -53,7 +53,7 @@ func (v *visit) proceed() {
 	if s != nil {
 		age = now - s.heardAt
 	}
-	dates := age < quietGap || s != nil && s.cert != nil && s.cert.Vote.RunTime() > v.lookup.Since
+	dates := age < quietGap || e.dates(cohort, s, v.lookup.Since)
 	if (age >= sightGap || !dates) && (s == nil || now-s.askedAt > e.Peer.Patience()) {
 		if v.fetch(holders, s); s != nil {
 			s.askedAt = now

@@ -283,14 +283,6 @@ func (d *Directory) check(r *record) *Proved {
 	return proved
 }
 
-// Stored gives the arc at a position whose cohort is stored, with a proof from the newest checkpoint.
-func (d *Directory) Stored(p ring.Position) (arc ring.Arc, ok bool) {
-	if r := d.recordAt(p, d.deepest); r != nil && r.Anchor == d.anchorMark(p) {
-		return r.Arc, true
-	}
-	return arc, false
-}
-
 // Recalled reports whether a cohort is known only from an earlier run.
 func (d *Directory) Recalled(id wire.Hash) bool {
 	r := d.stored.byID[id]

@@ -140,8 +140,7 @@ func TestACheckpointRetiresWhatIsStored(t *testing.T) {
 		require.NoError(t, trust.Adopt(&checkpoint))
 		for _, d := range []*Directory{running, later} {
 			require.Equal(t, test.stays, d.Get(id) != nil, name)
-			_, stored := d.Stored(0)
-			require.Equal(t, test.stays, stored, name)
+			require.Equal(t, test.stays, d.At(0) != nil, name)
 			require.Same(t, mustLearn(t, d, h.bridged(h.epoch(3), h.epoch(6))), d.At(0), name)
 		}
 	}

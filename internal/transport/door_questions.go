@@ -46,9 +46,11 @@ func unlessEnded[T any](ctx context.Context, done <-chan T) (result T) {
 	return result
 }
 
-// asksAsItDials reports whether a client that could use TLS should shake hands as a page does, on the bare connection.
-func (l *Loop) asksAsItDials(to host.Addr, frame []byte) bool {
-	return l.self.Grant.Card.Role == wire.RoleApp && to.ID != wire.Key{} && l.NeedsConnection(to) && lookupIn(frame) != nil
+// shakesAsAPage reports whether a client that could use TLS should use a door's handshake on the bare connection. That can carry
+// lookups, and costs both ends less when a healed cut brings every client back at once. After a refusal it uses TLS, by
+// which every release can say what is wrong.
+func (l *Loop) shakesAsAPage(to host.Addr, t *target) bool {
+	return l.self.Grant.Card.Role == wire.RoleApp && to.ID != wire.Key{} && (t.silent || t.backoff == 0 && l.NeedsConnection(to))
 }
 
 // waitingLookups leaves them in their queue, in case the door does not answer.
