@@ -6,7 +6,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Partner is another arc's coordinator, as far as it is known: by a proved cohort, or else only by hearsay.
+// Partner is whoever is thought to coordinate another arc. It has a route only if that arc's cohort is known.
 type Partner struct {
 	wire.Lead
 	route *route
@@ -15,24 +15,23 @@ type Partner struct {
 // PartnerAt looks an arc up, for next time, only if it has no hearsay either. In a large ring most partners are new,
 // and a lookup costs a hundred packets.
 func (c *Courier) PartnerAt(at ring.Position) (p Partner, known bool) {
-	var r *route
 	now, down := c.host.Elapsed(), false
 	if cohort := c.directory.At(at); cohort != nil {
-		r = c.routeTo(cohort)
-		peer := r.contact(r.leader())
-		if down = peer.down(now); !down && (peer.working || c.book.addr(peer.ID).Dial != "") {
-			return Partner{route: r}, true
+		p.route = c.routeTo(cohort)
+		peer := p.route.contact(p.route.leader())
+		p.Arc, p.Coordinator = cohort.Arc, wire.Hint{ID: peer.ID, Addr: c.book.addr(peer.ID).Dial}
+		if down = peer.down(now); !down && (peer.working || p.Coordinator.Addr != "") {
+			return p, true
 		}
 	}
 	if c.lead != nil && !down {
-		p.Lead = c.lead(at)
+		if p.Lead = c.lead(at); p.Coordinator.Addr != "" {
+			return p, true
+		}
 	}
-	switch {
-	case p.Coordinator.Addr != "":
-		return p, true
-	case r == nil:
+	if r := p.route; r == nil {
 		c.lookUp(at)
-	case now >= r.nextLookup:
+	} else if now >= r.nextLookup {
 		r.nextLookup = now + lookupGap
 		c.refresh(r.cohort.Arc.Start, r.cohort)
 	}
@@ -41,13 +40,12 @@ func (c *Courier) PartnerAt(at ring.Position) (p Partner, known bool) {
 
 // Tell addresses a shortcut, and sends it once. If the partner does not coordinate, a Located should come back.
 func (c *Courier) Tell(p Partner, m *wire.Shortcut) {
-	to := host.Addr{ID: p.Coordinator.ID, Dial: p.Coordinator.Addr}
 	m.Position = p.Arc.Start
 	if r := p.route; r != nil {
-		to, m.Position, m.Cohort = c.book.addr(r.id(r.leader())), r.cohort.Arc.Start, r.cohort.ID
-		r.solicited |= r.leader()
+		m.Cohort = r.cohort.ID
+		r.solicited |= r.seatOf(p.Coordinator.ID)
 	}
-	c.host.Send(to, m)
+	c.host.Send(host.Addr{ID: p.Coordinator.ID, Dial: p.Coordinator.Addr}, m)
 }
 
 // Coordinates takes a peer's word that it coordinates the arc at a position.
