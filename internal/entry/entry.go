@@ -9,6 +9,7 @@
 package entry
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 	quietGap  = time.Second
 	sightGap  = 8 * time.Second
 	sightLife = time.Minute
+	// An entry waits for a holder by the pace of its fetches, within these bounds: the next arc may be far, though the last were near.
+	leastPatience = 150 * time.Millisecond
+	mostPatience  = 300 * time.Millisecond
 	// named is how many holders a client is given, if it must ask them itself.
 	named = 1 + perCell
 	// proofsPerSecond is how many first lookups a coordinator answers, since its uplink is the arc's busiest.
@@ -46,8 +50,6 @@ type Peer interface {
 	Answer(from host.Sender, m *wire.Locate) *wire.Located
 	Hops(at ring.Position) []wire.Hint
 	Read(from host.Sender, m *wire.Read)
-	// Patience is how long another peer's answer is worth waiting for.
-	Patience() time.Duration
 }
 
 // Config is what an entry needs. Line may be nil.
@@ -94,6 +96,11 @@ type Entry struct {
 	visits []*visit
 	budget budget
 	proofs host.Bucket
+	pace   host.Pace
+}
+
+func (e *Entry) patience() time.Duration {
+	return min(max(cmp.Or(e.pace.Limit(), mostPatience), leastPatience), mostPatience)
 }
 
 // New starts an entry.

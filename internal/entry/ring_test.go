@@ -356,3 +356,43 @@ func TestAnEntryDatesNoWriteByAHoldersForgedCertificate(t *testing.T) {
 	require.False(t, signed(1), "what it has just fetched is for the client to check")
 	require.True(t, signed(2), "it does not keep that, and asks another holder")
 }
+
+func TestAnEntryAmongNearPeersWaitsForAFarArc(t *testing.T) {
+	t.Parallel()
+	const far = 250 * time.Millisecond
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1, Link: sim.Link{RTT: 10 * time.Millisecond}}, Peers: simring.Servers(128), Settings: wire.DefaultSettings})
+	require.NoError(t, err)
+	r.Run(50 * time.Second)
+	app := r.NewApp("shop")
+	at := app.Position("k")
+	seed := r.Peers[slices.IndexFunc(r.Peers, func(p *simring.Peer) bool { return p.Holding(at) == nil })]
+	file := *app.File
+	file.Peers = []wire.Hint{{ID: seed.ID(), Addr: seed.Addr().Dial}}
+	_, err = r.Connect(&file, page).Get("k") // the arc is near at first
+	require.NoError(t, err)
+	r.Run(2 * time.Minute)
+	late := map[wire.Message]bool{}
+	seed.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+		var delay time.Duration
+		switch m.(type) {
+		case *wire.Locate:
+			delay = far
+		case *wire.SignedRead:
+			delay = 2 * far // the voters' round is as slow
+		}
+		if delay == 0 || late[m] {
+			return m
+		}
+		late[m] = true
+		seed.Process().After(delay, func() { seed.Process().Send(to, m) })
+		return nil
+	})
+	r.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		located, is := m.(*wire.Located)
+		_, declined := m.(*wire.Refusal)
+		require.False(t, from == seed.Host && (declined || is && located.Named > 0), "it gave up")
+		return true
+	})
+	_, err = r.Connect(&file, page).Get("k")
+	require.NoError(t, err)
+}

@@ -19,6 +19,7 @@ type visit struct {
 	timer  host.Timer
 	// asked are the holders whose answers it awaits.
 	asked []wire.Key
+	began time.Duration
 	shown bool
 
 	// read is nil if there is none to pass on.
@@ -30,7 +31,7 @@ type visit struct {
 }
 
 func (e *Entry) begin(from host.Sender, m *wire.Locate, answer func(wire.Message, bool)) *visit {
-	v := &visit{entry: e, client: from, lookup: m, answer: answer}
+	v := &visit{entry: e, client: from, lookup: m, answer: answer, began: e.Host.Elapsed()}
 	if m.Read != nil && m.Read.Read.Position == m.Position && m.Read.Read.Msgsize() <= answerBytes {
 		v.read, v.query = new(*m.Read), m.Read.Read.Query.Hash()
 		v.read.Grant = from.Grant
@@ -54,7 +55,7 @@ func (v *visit) proceed() {
 		age = now - s.heardAt
 	}
 	dates := age < quietGap || e.dates(cohort, s, v.lookup.Since)
-	if (age >= sightGap || !dates) && (s == nil || now-s.askedAt > e.Peer.Patience()) {
+	if (age >= sightGap || !dates) && (s == nil || now-s.askedAt > e.patience()) {
 		if v.fetch(holders, s); s != nil {
 			s.askedAt = now
 		}
@@ -98,7 +99,7 @@ func (v *visit) askAgain() {
 	for _, holder := range holders[:min(len(holders), named)] {
 		v.ask(holder)
 	}
-	v.wait(1, v.giveUp)
+	v.wait(2, v.giveUp)
 }
 
 func (v *visit) forgetSight() {
@@ -120,6 +121,9 @@ func (e *Entry) located(m *wire.Locate, cohort *lineage.Proved, s *sight) *wire.
 
 // sighted follows a holder's word.
 func (v *visit) sighted(cohort *lineage.Proved, s *sight) {
+	if len(v.asked) > 0 {
+		v.entry.pace.Measure(v.entry.Host.Elapsed() - v.began)
+	}
 	if v.asked = nil; !v.shown {
 		v.show(v.entry.located(v.lookup, cohort, s), s.coordinator(cohort))
 	} else if v.answer == nil {
@@ -163,7 +167,7 @@ func (v *visit) wait(trips time.Duration, then func()) {
 	if v.timer != nil {
 		v.timer.Stop()
 	}
-	v.timer = v.entry.Host.After(trips*v.entry.Peer.Patience(), then)
+	v.timer = v.entry.Host.After(trips*v.entry.patience(), then)
 }
 
 // bringBack checks nothing, since the client must.
