@@ -218,3 +218,24 @@ func TestAnAppWithMembersCarriesOnAfterTwoLostRekeys(t *testing.T) {
 	c.as("found", "member reset ada")
 	require.Equal(t, "v\n", c.as("found", "get {minutes}k"))
 }
+
+func TestAfterARekeyOfficersAdmitOnlyToNewPlacesAndOldSparesEnd(t *testing.T) {
+	c := newRekeyedClub(t)
+	join := func(name, invitation string) {
+		c.run("join %s --out %s.json --timeout 30s", regexp.MustCompile(`ringcohort:join#\S+`).FindString(invitation), name)
+	}
+	join("cy", c.as("old", "member invite cy"))
+	c.as("old", "member grant cy --group ringcohort:officers --right write")
+	c.as("old", "member reserve member --count 2 --grant minutes=read")
+	join("di", c.as("cy", "member admit di --role member"))
+	c.as("di", "spare --out tablet.json")
+	c.revoke()
+	c.refused("get {minutes}log --app tablet.json --timeout 30s", "revoked")
+
+	join("cy2", c.as("new", "member reset cy"))
+	c.refused("member admit ed --role member --app cy2.json --timeout 30s", "no place left")
+	c.as("new", "member reserve member --count 1 --grant minutes=read")
+	join("ed", c.as("cy2", "member admit ed --role member"))
+	require.Contains(t, c.as("ed", "get {minutes}log"), "first")
+	c.as("new", "export --out backup")
+}

@@ -58,4 +58,19 @@ func (w *world) checkMembers() {
 	require.ErrorIs(t, err, ringcohort.ErrFull)
 	_, err = w.connect("eve.json").Get(ctx, "{board}ada")
 	require.ErrorIs(t, err, ringcohort.ErrDenied)
+
+	// An old pass can make a spare, and old entries count beside new ones.
+	require.NoError(t, w.connect(ownerFile).OpenAccount(ctx, "bo", ringcohort.Account{Currency: "hours", CreditLimit: 5}))
+	spare, err := bo.Spare(ctx)
+	require.NoError(t, err)
+	require.NoError(t, spare.Save(filepath.Join(w.dir, "tablet.json")))
+	tablet := w.connect("tablet.json")
+	require.NoError(t, tablet.TakeOver(ctx))
+	_, err = bo.Pay(ctx, ada.Address(), 1, "hours")
+	require.ErrorIs(t, err, ringcohort.ErrDenied)
+	_, err = tablet.Pay(ctx, ada.Address(), 1, "hours")
+	require.NoError(t, err)
+	statement, err := tablet.Statement(ctx, "", "hours", history.Entries[0].Time.Add(time.Millisecond), time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, []any{int64(3), int64(2), 1, false}, []any{statement.Opening, statement.Closing, len(statement.Entries), statement.Trimmed})
 }

@@ -150,6 +150,11 @@ func (a *App) restoreList(ctx context.Context, e, now *entry, saved []byte, done
 	key := passesKey(client.Roster, e.Address)
 	var list txn.Passes
 	if !e.hasList() && e.Pass != 0 && json.Unmarshal(saved, &list) == nil && list.Issued == e.Pass {
+		for _, g := range now.allGrants() { // a recovery may have kept the grant, and lost its list
+			if err := a.giveList(ctx, passesKey(g.Group, e.Address), list); err != nil {
+				return err
+			}
+		}
 		results, err := a.run(ctx, []client.Check{e.listUnchanged(), e.unchanged()}, put(key, list))
 		if err != nil {
 			return err
@@ -160,6 +165,16 @@ func (a *App) restoreList(ctx context.Context, e, now *entry, saved []byte, done
 		done.Values[key] = put(key, e.standing.passes).Value
 	}
 	return nil
+}
+
+// giveList leaves a group's own list for the same pass, which may be newer.
+func (a *App) giveList(ctx context.Context, key string, list txn.Passes) error {
+	var have txn.Passes
+	version, err := a.read(ctx, key, &have)
+	if err == nil && have.Issued != list.Issued {
+		_, err = a.run(ctx, []client.Check{{Key: key, Version: &version}}, put(key, list))
+	}
+	return err
 }
 
 func (b *Backup) entryFor(name string, now *entry, replace bool) (*entry, error) {

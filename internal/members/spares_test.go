@@ -3,7 +3,10 @@ package members_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -382,4 +385,79 @@ func TestNeitherTheAppsDevicesNorItsMembersCanOpenAReservedInvitation(t *testing
 	_, err = both.Admit(t.Context(), "member", "cy")
 	require.ErrorContains(t, err, "cannot open the invitations")
 	c.works(c.accept(c.eve.Members().Admit(t.Context(), "member", "cy")))
+}
+
+func TestAFullAppsMemberCanStillMakeASpareAndTakeOver(t *testing.T) {
+	t.Parallel()
+	c := poorClub(t)
+	c.eve.Timeout = time.Minute
+	for stored, size := 0, 50_000; size > 0; stored++ {
+		if _, err := c.eve.Do(put(fmt.Sprint("{board}", stored), strings.Repeat("x", size))); err != nil {
+			require.ErrorIs(t, err, errFull)
+			size /= 6
+		}
+	}
+	tablet := c.spareOf(c.eve)
+	require.NoError(t, tablet.Members().TakeOver(t.Context()))
+	c.must(tablet.Do(get("{board}0")))
+	c.isShutOut(c.eve)
+}
+
+func TestAClaimThatIsCutShortCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	const groups = 4 // the roster, and those of the role
+	c := spreadClub(t).withOfficer(groups)
+	for step := range groups {
+		invitation, err := c.eve.Members().Admit(t.Context(), "member", fmt.Sprint("cy", step))
+		require.NoError(t, err)
+		issued := c.copied(invitation)
+		var turn sync.Mutex
+		writes := 0
+		inTurn := func(app *members.App) *members.App {
+			do := app.Do
+			app.Do = func(ctx context.Context, request client.Txn) (client.Reply, error) {
+				turn.Lock()
+				defer turn.Unlock()
+				if request.Writes() {
+					if writes++; writes > step {
+						return client.Reply{}, client.Errorf(client.CodeUnavailable, "no signal")
+					}
+				}
+				return do(ctx, request)
+			}
+			return app
+		}
+		_, err = inTurn(issued.Members()).Claim(t.Context(), "her secret", func(file *client.App) (*members.App, error) {
+			return inTurn(c.Connect(file, sim.HostConfig{}).Members()), nil
+		})
+		require.ErrorIs(t, err, &client.Error{Code: client.CodeOutcomeUnknown})
+		claimed, err := issued.Claim(t.Context(), "her secret")
+		require.NoError(t, err)
+		c.works(claimed)
+		c.isShutOut(issued)
+	}
+}
+
+func TestARestoreBringsBackATakeOverThatTheRingHasLost(t *testing.T) {
+	t.Parallel()
+	c := spreadClub(t)
+	tablet := c.spareOf(c.eve)
+	require.NoError(t, tablet.Members().TakeOver(t.Context()))
+	read := func(key string) []byte {
+		return c.must(c.owner.Go(client.OnRecords(client.Txn{Ops: []client.Op{get(key)}})).Wait()).Value
+	}
+	groups := []string{"board", "news", "den", client.AccountGroup(addressOf(tablet), coin)}
+	saved := &members.Backup{
+		Entries: map[string][]byte{"eve": read(client.Record{Kind: txn.RecordMember, Of: "eve"}.Key())},
+		Groups:  map[wire.ShortID][]string{addressOf(tablet): groups},
+		Passes:  map[wire.ShortID][]byte{addressOf(tablet): read(listing(client.Roster, tablet, txn.Passes{}).Key)},
+	}
+	for _, group := range append(groups[1:], client.Roster) {
+		require.NoError(t, onRecords(c.owner, nil, client.Op{Kind: client.OpDelete, Key: listing(group, tablet, txn.Passes{}).Key}))
+	}
+	c.must(c.eve.Do(get("{news}today")))
+	_, err := c.admin.Restore(t.Context(), "eve", saved, true)
+	require.NoError(t, err)
+	c.isShutOut(c.eve)
+	c.works(tablet)
 }
