@@ -55,6 +55,9 @@ type AncestryAnswer struct {
 }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(227, &AncestryAsk{})
 	register(228, &AncestryAnswer{})
 }

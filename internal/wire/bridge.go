@@ -97,6 +97,9 @@ type ShortPath struct {
 }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(68, &BridgeAsk{})
 	register(69, &BridgePart{})
 	register(70, &BridgeMade{})

@@ -64,8 +64,11 @@ func (m *Standing) about() Hash { return m.Probe.Cohort }
 func (m *Abstain) about() Hash  { return m.Cohort }
 
 func init() {
-	register(28, &Fetch{})
 	register(29, &Chain{})
+	if inPage {
+		return
+	}
+	register(28, &Fetch{})
 	register(30, &Probe{})
 	register(31, &Standing{})
 	register(32, &Abstain{})

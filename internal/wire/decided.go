@@ -16,5 +16,8 @@ type DecidedRound struct {
 func (m *DecidedRound) about() Hash { return m.Round.Cohort }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(140, &DecidedRound{})
 }

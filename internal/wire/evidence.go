@@ -33,6 +33,9 @@ func (m *Charge) about() Hash  { return m.Cohort }
 func (m *Witness) about() Hash { return m.Cohort }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(112, &Summons{})
 	register(113, &Charge{})
 	register(114, &Witness{})

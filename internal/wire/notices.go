@@ -32,6 +32,9 @@ type ClockReading struct {
 }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(224, &Copying{})
 	register(225, &SizeAsk{})
 	register(226, &ArcSize{})

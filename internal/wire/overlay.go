@@ -129,12 +129,15 @@ type SavedSize struct {
 }
 
 func init() {
+	register(49, &Checkpoints{})
+	if inPage {
+		return
+	}
 	register(40, &Ping{})
 	register(43, &News{})
 	register(46, &Inquiry{})
 	register(47, &Finding{})
 	register(48, &WantCheckpoints{})
-	register(49, &Checkpoints{})
 	register(215, &Find{})
 	register(216, &Found{})
 }

@@ -51,6 +51,9 @@ func (m *UplinkProbe) about() Hash { return m.Cohort }
 
 func init() {
 	register(162, &Heartbeat{})
+	if inPage {
+		return
+	}
 	register(163, &RoomAsk{})
 	register(164, &RoomAnswer{})
 	register(165, &UplinkProbe{})

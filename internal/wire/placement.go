@@ -142,6 +142,9 @@ type Shortage struct {
 }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(67, &Shortage{})
 	register(200, &Invite{})
 	register(201, &Readiness{})

@@ -4,6 +4,9 @@ package wire
 
 // A page takes no part in a recovery, so its download leaves these out.
 func init() {
+	if inPage {
+		return
+	}
 	register(120, &FinalAsk{})
 	register(121, &Finals{})
 	register(125, &Cue{})

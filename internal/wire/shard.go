@@ -59,6 +59,9 @@ func (s *Shard) about() Hash        { return s.Cohort }
 func (m *ShardsWanted) about() Hash { return m.Cohort }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(104, &Manifest{})
 	register(105, &Shard{})
 	register(106, &ShardsWanted{})

@@ -50,6 +50,9 @@ func (m *Timeout) about() Hash   { return m.End.Cohort }
 func (m *Pass) about() Hash      { return m.Cohort }
 
 func init() {
+	if inPage {
+		return
+	}
 	register(24, &Complaint{})
 	register(25, &TermEnd{})
 	register(26, &Timeout{})

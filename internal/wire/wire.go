@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"sync"
 
 	"github.com/tinylib/msgp/msgp"
@@ -42,6 +43,9 @@ var (
 	typeOfKind = map[byte]reflect.Type{}
 	kindOfType = map[reflect.Type]byte{}
 )
+
+// inPage leaves messages that only peers use out of a web page's download. A page skips them as unknown.
+const inPage = runtime.GOOS == "js"
 
 // register gives a type of message its number on the wire. A number is never used again.
 func register(kind byte, sample Message) {
