@@ -186,6 +186,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Today's code on separate hosts](separate-hosts.md)
 - [The target on 2,560 peers, with wide arcs](target-with-wide-arcs.md)
 - [The target, with carriers, entries and bounded queues](target-with-carriers.md)
+- [The target, on the way to 40,000 peers](target-at-full-size.md)
 - [The scenario that has it all](target.md)
 - [Timing first contacts on an old ring](timing-first-contacts.md)
 - [Timing each feature, and installing as a new user](timing-each-feature.md)

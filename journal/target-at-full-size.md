@@ -1,0 +1,7 @@
+# The target, on the way to 40,000 peers
+
+## The questions, each written before its runs
+
+1. 40,000 peers are 160 to each of 250 hosts. The [last ring that was packed so](target-with-carriers.md#what-fits-at-156-peers-a-host) failed for a minute after its cut, but lacked the quieter healing, and had twice the whole target's warm-up.
+   Does the present build come up and take its preload in 40 s, and what fills its hosts as the cut heals?
+   One machine has neither the tunnels' cost nor other tenants. 16 hosts will do: with fewer, one slow host would hold over a tenth of every cohort.
