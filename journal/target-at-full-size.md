@@ -5,3 +5,5 @@
 1. 40,000 peers are 160 to each of 250 hosts. The [last ring that was packed so](target-with-carriers.md#what-fits-at-156-peers-a-host) failed for a minute after its cut, but lacked the quieter healing, and had twice the whole target's warm-up.
    Does the present build come up and take its preload in 40 s, and what fills its hosts as the cut heals?
    One machine has neither the tunnels' cost nor other tenants. 16 hosts will do: with fewer, one slow host would hold over a tenth of every cohort.
+2. That run broke `serves` after the cut, on hosts that the healing filled. With fewer dials in a cut, quicker relief of a starved coordinator and cheaper first contacts, does the same ring keep every promise?
+   The simulator's cores cannot show the tunnels or the hosts' scheduler, which is what starved the coordinator.
