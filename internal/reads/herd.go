@@ -31,15 +31,16 @@ type herd struct {
 
 // herdKey is the same for queries that differ only in their nonce.
 type herdKey struct {
-	app   wire.ID
-	first wire.Name
-	// rest is 0 for a plain get, which is then spared a hash.
+	app    wire.ID
+	first  wire.Name
 	amount int64
-	rest   wire.Hash
+	limit  uint32
+	// rest is 0 for a plain get, which is then spared a hash.
+	rest wire.Hash
 }
 
 func herdKeyOf(q *wire.Query) herdKey {
-	key := herdKey{app: q.App, first: q.Ops[0].Name, amount: q.Ops[0].Amount}
+	key := herdKey{app: q.App, first: q.Ops[0].Name, amount: q.Ops[0].Amount, limit: q.Ops[0].Limit}
 	if !q.IsPlainGet() {
 		bare := *q
 		bare.Nonce = wire.ID{}

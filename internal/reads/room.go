@@ -66,8 +66,8 @@ func (g *Gatherer) mayWait(q *wire.Query, slow bool) bool {
 }
 
 func newWaitingRead(client host.Addr, query *wire.Query, messageBytes int, now time.Duration) waitingRead {
-	if query.IsPlainGet() { // as wire.Own, for a fifth of the time
-		query = &wire.Query{App: query.App, Nonce: query.Nonce, Ops: []wire.Op{{Kind: wire.OpGet, Name: query.Ops[0].Name, Amount: query.Ops[0].Amount}}}
+	if get := &query.Ops[0]; query.IsPlainGet() { // as wire.Own, for a fifth of the time
+		query = &wire.Query{App: query.App, Nonce: query.Nonce, Ops: []wire.Op{{Kind: wire.OpGet, Name: get.Name, Amount: get.Amount, Limit: get.Limit}}}
 	} else {
 		query = wire.Own(query, messageBytes)
 	}

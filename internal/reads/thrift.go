@@ -21,7 +21,7 @@ const (
 	// lateSlack is for the work of a round on a local network.
 	lateSlack = 10 * time.Millisecond
 	// A round of heavyReads is heavy. One in raceEvery of those goes to all, to see who is late.
-	heavyReads = 128
+	heavyReads = 64
 	raceEvery  = 12
 )
 

@@ -9,7 +9,19 @@ import (
 )
 
 // Validate checks a transaction's form and size. Its error is a *Rejection.
-func Validate(t *wire.Txn) error { return validate(t, false) }
+func Validate(t *wire.Txn) error {
+	if err := validate(t, false); err != nil || len(t.Hashlocks) == 0 {
+		return err
+	}
+	return validateHashlocks(t, Positions(t))
+}
+
+func validateHashlocks(t *wire.Txn, positions []ring.Position) error {
+	if len(t.Hashlocks) > 0 && len(t.Hashlocks) != 1+len(positions) {
+		return reject(wire.ReasonInvalid, "the transaction needs a hash lock for each position and one more, or none")
+	}
+	return nil
+}
 
 func validate(t *wire.Txn, mayWithhold bool) error {
 	switch {
@@ -19,8 +31,6 @@ func validate(t *wire.Txn, mayWithhold bool) error {
 		return reject(wire.ReasonTooLarge, "a transaction has at most %d checks and %[1]d ops", MaxOps)
 	case len(t.Checks)+len(t.Ops) > MaxKeys && countKeys(t) > MaxKeys:
 		return reject(wire.ReasonTooLarge, "a transaction names at most %d keys", MaxKeys)
-	case len(t.Hashlocks) > 0 && len(t.Hashlocks) != 1+len(Positions(t)):
-		return reject(wire.ReasonInvalid, "the transaction needs a hash lock for each position and one more, or none")
 	case t.Born < 0 || t.Deadline < 0 || max(t.Born, t.Deadline) > 1<<60:
 		return reject(wire.ReasonInvalid, "the transaction's times are out of range: check the clock")
 	}

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A gatherer keeps only a plain get's name and amount, so a new field must make a get not plain.
+// A gatherer keeps only a plain get's name, amount and limit, so a new field must make a get not plain.
 func TestAnyOtherFieldMakesAGetNotPlain(t *testing.T) {
 	require.Equal(t, 4, reflect.TypeFor[Query]().NumField())
 	require.True(t, (&Query{Ops: []Op{{Kind: OpGet, Amount: WantEdited}}}).IsPlainGet())
 	for field := range reflect.TypeFor[Op]().Fields() {
-		if field.Name == "Name" || field.Name == "Amount" {
+		if field.Name == "Name" || field.Name == "Amount" || field.Name == "Limit" {
 			continue
 		}
 		q := Query{Ops: []Op{{Kind: OpGet}}}

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //go:generate gofmt -w -r "msgp.Require(b, z.Msgsize()) -> b" txn_gen.go
@@ -16,6 +20,13 @@ import "github.com/tinylib/msgp/msgp"
 type Name struct {
 	Group ID
 	Key   ID
+}
+
+// Position is where an app's key lies on the ring.
+func (n Name) Position(app ID) ring.Position {
+	var both [32]byte
+	copy(both[copy(both[:], app[:]):], n.Group[:])
+	return ring.PositionOf(both[:])
 }
 
 // CheckKind says what a Check tests.
