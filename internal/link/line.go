@@ -9,7 +9,11 @@ import (
 )
 
 // reach is until when a peer counts as sending to near peers, and to others. A liar can seem near, but cannot make another seem so.
-type reach struct{ nearUntil, farUntil time.Duration }
+type reach struct {
+	nearUntil, farUntil time.Duration
+	// far is the last of the others, or nil if it had no session. On a busy machine a near one's first round trips may be long.
+	far *session
+}
 
 // noteReach follows each message, whose session may be nil. A peer that does not answer either way says nothing.
 func (e *Endpoint) noteReach(s *session, to host.Addr, now time.Duration) {
@@ -18,7 +22,7 @@ func (e *Endpoint) noteReach(s *session, to host.Addr, now time.Duration) {
 	case timed && s.near():
 		e.reach.nearUntil = now + blockedFor
 	case timed || e.carrier.Connected(to):
-		e.reach.farUntil = now + blockedFor
+		e.reach.far, e.reach.farUntil = s, now+blockedFor
 	}
 }
 
@@ -26,8 +30,8 @@ func (s *session) near() bool { return s.delay.timed && s.delay.leastRTT < nearR
 
 // local is as for host.LocalRate. The pacer then sends nothing, and so knows nothing.
 func (e *Endpoint) local() bool {
-	now := e.carrier.Elapsed()
-	return now < e.reach.nearUntil && now >= e.reach.farUntil
+	r, now := &e.reach, e.carrier.Elapsed()
+	return now < r.nearUntil && (now >= r.farUntil || r.far != nil && r.far.near())
 }
 
 // LacksUDP reports whether no packet has been acknowledged lately, though some were wanted.

@@ -17,10 +17,10 @@ type office struct {
 	near int
 }
 
-func (o office) Connected(to host.Addr) bool          { return int(to.ID[0])-10 < o.near }
-func (o office) Divert(to host.Addr, _ *Message) bool { return o.Connected(to) }
+func (o *office) Connected(to host.Addr) bool          { return int(to.ID[0])-10 < o.near }
+func (o *office) Divert(to host.Addr, _ *Message) bool { return o.Connected(to) }
 
-func (o office) Emit(to netip.AddrPort, key wire.Key, p *Packet, bytes int) {
+func (o *office) Emit(to netip.AddrPort, key wire.Key, p *Packet, bytes int) {
 	far := o.far[p.Session]
 	if int(p.Session) >= o.near {
 		o.homeUplink.Emit(to, key, p, bytes)
@@ -37,7 +37,8 @@ func (o office) Emit(to netip.AddrPort, key wire.Key, p *Packet, bytes int) {
 func TestAPeerIsLocalOnlyWhileAllThatItSendsToAreNear(t *testing.T) {
 	const near = 12
 	u := &homeUplink{fed: newFed(t)}
-	u.endpoint = New(office{u, near}, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
+	o := &office{u, near}
+	u.endpoint = New(o, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	for range near + 1 {
 		u.join(wire.RolePeer, false)
 	}
@@ -56,4 +57,9 @@ func TestAPeerIsLocalOnlyWhileAllThatItSendsToAreNear(t *testing.T) {
 
 	sendTo(u.far)
 	require.Less(t, u.endpoint.Pace(), 30e6/8, "twelve near peers hide no uplink from a thirteenth")
+
+	o.near++
+	u.endpoint.Send(u.far[near].addr, &Message{Bytes: make([]byte, 1000), Class: Urgent})
+	u.Run(100 * time.Millisecond)
+	require.EqualValues(t, host.LocalRate, u.endpoint.Pace(), "that one had only been slow to answer")
 }
