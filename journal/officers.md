@@ -32,7 +32,7 @@ A strike needs no budget or quota, and passes the shared mark of refusals, since
 
 ## Checks
 
-`models/passes.pml` refutes five weaker rules. The searching liar's game `club` has a thief and an officer send lists while coordinators replay and withhold, and finds the harm when either of two rules is taken out.
+`models/passes.pml` refutes six weaker rules. The searching liar's game `club` has a thief and an officer send lists while coordinators replay and withhold, and finds the harm when either of two rules is taken out.
 
 ## Left
 

@@ -12,6 +12,7 @@
  * OFFICER_WRITES  an officer may send a list that is not empty
  * NO_CARRY        a new grant begins with the pass that the owner issued
  * NO_CHECK        the owner's grant does not check that the roster's list is as she read it
+ * BLIND_SPARE     a senior pass writes back a list that it read earlier, with no check
  * GROUPS_FIRST    the spare reads which groups it has before it changes the roster's list
  */
 
@@ -41,7 +42,7 @@ inline send(place, pass, wanted) {
 }
 
 active proctype world() {
-	atomic { granted[ROSTER] = true; granted[1] = true; run spare(); run owner() }
+	atomic { granted[ROSTER] = true; granted[1] = true; run spare(); run owner(); run senior() }
 end:
 	do
 	:: atomic {
@@ -99,4 +100,20 @@ end:
 			fi
 		}
 	od
+}
+
+/* A pass that is senior to both adds a spare of its own, which leaves these two places as it read them. */
+proctype senior() {
+	byte read;
+	read = list[1];
+	atomic {
+		if
+#ifdef BLIND_SPARE
+		:: !suspended -> list[1] = read
+#else
+		:: list[1] == read -> list[1] = read
+#endif
+		:: else
+		fi
+	}
 }

@@ -100,6 +100,11 @@ func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool)
 		if err != nil {
 			return err
 		}
+		if !slices.ContainsFunc(e.Grants, appoints) { // first, since no second run would know that she was an officer
+			if err := a.voidPlaces(ctx, now.Grants); err != nil {
+				return err
+			}
+		}
 		wanted := b.grantsFor(e, now)
 		done.Moved = done.Moved || now.Pass != 0 && now.Address != e.Address
 		done.Address, done.Accounts, done.Values = e.Address, e.Accounts, map[string][]byte{e.key: put(e.key, e).Value}

@@ -114,48 +114,75 @@ func (a *App) everywhere(ctx context.Context, member wire.ShortID, change func(g
 }
 
 // relist has this pass change its list in one group. It is given that, and its own place there.
+// A list that keeps juniors is written only over the one that was read. One that ends with this pass brings nobody back, and no junior can hold it up.
 func (a *App) relist(ctx context.Context, group string, change func(list *txn.Passes, place int) error) error {
 	self := a.File.Grant.Acting()
-	var stored txn.Passes
-	if _, err := a.read(ctx, passesKey(group, self.Member), &stored); err != nil {
+	key := passesKey(group, self.Member)
+	return untilFirst(func() error {
+		var stored txn.Passes
+		version, err := a.read(ctx, key, &stored)
+		if err != nil {
+			return err
+		}
+		list := stored.Under(self.Pass)
+		before, place := slices.Clone(list.Own), slices.Index(list.Own, self.Own) // voters have found it listed
+		if err := change(&list, place); err != nil || slices.Equal(before, list.Own) {
+			return err
+		}
+		var checks []client.Check
+		if !slices.Equal(list.Own, before[:place+1]) {
+			checks = []client.Check{{Key: key, Version: &version}}
+		}
+		if _, err = a.run(ctx, checks, put(key, list)); errors.Is(err, errDenied) { // a senior has changed it, and the next read says how
+			return client.Errorf(client.CodeCheckFailed, "%v", err)
+		}
 		return err
-	}
-	list := stored.Under(self.Pass)
-	before := slices.Clone(list.Own)
-	if err := change(&list, slices.Index(before, self.Own)); err != nil || slices.Equal(before, list.Own) { // voters have found it listed
-		return err
-	}
-	_, err := a.run(ctx, nil, put(passesKey(group, self.Member), list))
-	return err
+	})
 }
 
 func (a *App) relistEverywhere(ctx context.Context, change func(list *txn.Passes, place int) error) error {
 	self := a.File.Grant.Acting()
 	if self == nil {
-		return client.Errorf(client.CodeInvalid, "only a member's file has spares: the owner resets the member instead")
+		return errNoPass()
 	}
 	return a.everywhere(ctx, self.Member, func(group string) error { return a.relist(ctx, group, change) })
 }
 
 // Spare makes another file with the member's rights. It is senior to this one, and junior to earlier spares.
-func (a *App) Spare(ctx context.Context) (spare *client.App, err error) {
-	if a.File.Grant.Acting() != nil {
-		spare = client.NextPass(a.File, a.Scheme, a.draw())
+// It begins as the most junior, so that this pass can take it out again if a group refuses.
+func (a *App) Spare(ctx context.Context) (*client.App, error) {
+	if a.File.Grant.Acting() == nil {
+		return nil, errNoPass()
 	}
-	err = a.relistEverywhere(ctx, func(list *txn.Passes, place int) error {
-		switch own := spare.Grant.Acting().Own; {
-		case slices.Contains(list.Own, own): // the owner has copied it in
-		case len(list.Own) == txn.MaxPasses:
-			return client.Errorf(client.CodeInvalid, "a member has at most %d passes: take over with the first spare, or have the owner reset it", txn.MaxPasses)
-		default:
-			list.Own = slices.Insert(list.Own, place, own)
-		}
-		return nil
-	})
-	if err != nil {
+	spare := client.NextPass(a.File, a.Scheme, a.draw())
+	own := spare.Grant.Acting().Own
+	moveTo := func(where func(place, end int) int) error {
+		return a.relistEverywhere(ctx, func(list *txn.Passes, place int) error {
+			if slices.Contains(list.Own[:place], own) { // the owner has copied the roster's list in
+				return nil
+			}
+			list.Own = slices.DeleteFunc(list.Own, func(other wire.ID) bool { return other == own })
+			if to := where(place, len(list.Own)); to >= 0 {
+				list.Own = slices.Insert(list.Own, to, own)
+			}
+			if len(list.Own) > txn.MaxPasses {
+				return client.Errorf(client.CodeInvalid, "a member has at most %d passes: take over with a senior one, or have the owner reset it", txn.MaxPasses)
+			}
+			return nil
+		})
+	}
+	if err := moveTo(func(_, end int) int { return end }); err != nil {
+		_ = moveTo(func(int, int) int { return -1 }) // what stays is no one's, and a take-over ends it
+		return nil, err
+	}
+	if err := moveTo(func(place, _ int) int { return place }); err != nil {
 		return nil, err
 	}
 	return spare, nil
+}
+
+func errNoPass() error {
+	return client.Errorf(client.CodeInvalid, "only a member's file has spares: the owner resets the member instead")
 }
 
 // TakeOver shuts out every pass that is junior to this one.

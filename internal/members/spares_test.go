@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -460,4 +461,87 @@ func TestARestoreBringsBackATakeOverThatTheRingHasLost(t *testing.T) {
 	require.NoError(t, err)
 	c.isShutOut(c.eve)
 	c.works(tablet)
+}
+
+// interrupted runs something else just before a client's nth request.
+func interrupted(by *simring.App, n int, other func()) (app *members.App, happened func() bool) {
+	var turn sync.Mutex
+	app = by.Members()
+	do := app.Do
+	app.Do = func(ctx context.Context, request client.Txn) (client.Reply, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		if n--; n == -1 {
+			other()
+		}
+		return do(ctx, request)
+	}
+	return app, func() bool { return n < 0 }
+}
+
+func TestASpareThatRacesATakeOverBringsNoPassBack(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	for step, more := 0, true; more; step++ {
+		for _, spareIsOuter := range []bool{true, false} {
+			phone := c.accept(c.admin.Reset(t.Context(), "ada", 0))
+			paper, tablet := c.spareOf(phone), c.spareOf(phone)
+			var made *client.App
+			spare := func(app *members.App) (err error) {
+				made, err = app.Spare(t.Context())
+				return err
+			}
+			var happened func() bool
+			var outer *members.App
+			if spareIsOuter {
+				outer, happened = interrupted(paper, step, func() { assert.NoError(t, tablet.Members().TakeOver(t.Context())) })
+				require.NoError(t, spare(outer))
+				more = happened()
+			} else {
+				outer, happened = interrupted(tablet, step, func() { assert.NoError(t, spare(paper.Members())) })
+				require.NoError(t, outer.TakeOver(t.Context()))
+			}
+			if happened() {
+				c.isShutOut(phone)
+				c.works(tablet)
+				c.works(c.Connect(made, sim.HostConfig{}))
+			}
+		}
+	}
+}
+
+func TestSparesThatAGroupRefusesUseUpNoPlaces(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	phone, news := c.ada.Members(), c.draft(c.owner, put("{news}today", "")).Ops[0].Name.Group.String()
+	do := phone.Do
+	phone.Do = func(ctx context.Context, request client.Txn) (client.Reply, error) {
+		if request.Writes() && strings.HasSuffix(request.Ops[0].Key, news) {
+			return client.Reply{}, client.Errorf(client.CodeFull, "the budget is full")
+		}
+		return do(ctx, request)
+	}
+	for range txn.MaxPasses + 1 {
+		_, err := phone.Spare(t.Context())
+		require.ErrorContains(t, err, "full")
+	}
+	var last *simring.App
+	for range txn.MaxPasses - 1 {
+		last = c.spareOf(c.ada)
+	}
+	_, err := c.ada.Members().Spare(t.Context())
+	require.ErrorIs(t, err, errInvalid)
+	c.works(last)
+}
+
+func TestARestoreThatEndsAnOfficeVoidsHerInvitations(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	before := c.must(c.owner.Go(client.OnRecords(client.Txn{Ops: []client.Op{get(client.Record{Kind: txn.RecordMember, Of: "eve"}.Key())}})).Wait())
+	kept, err := c.withOfficer(1).eve.Members().Admit(t.Context(), "member", "herself")
+	require.NoError(t, err)
+	_, err = c.admin.Restore(t.Context(), "eve", &members.Backup{Entries: map[string][]byte{"eve": before.Value}}, true)
+	require.NoError(t, err)
+	_, err = c.Accept(t.Context(), kept.Link, sim.HostConfig{})
+	require.ErrorIs(t, err, errNotFound)
 }

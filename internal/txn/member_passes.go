@@ -75,6 +75,8 @@ func passesKey(app, group wire.ID, member wire.ShortID) []byte {
 // AsOfficer has the roster's arc vote on a suspension. Nothing ever writes its key, so its lock is in nobody's way.
 var AsOfficer = wire.Check{Kind: wire.CheckVersion, Name: RecordName(Roster, RecordPasses, 0)}
 
+func asOfficer(t *wire.Txn) bool { return len(t.Checks) == 1 && t.Checks[0] == AsOfficer }
+
 // changesPasses reports whether a transaction is a member's change of its own list, or a suspension.
 func changesPasses(t *wire.Txn) bool {
 	if len(t.Ops) != 1 || !t.Acting.ByMember() || !isRecordOf(RecordPasses, t.Ops[0].Name) {
@@ -82,14 +84,15 @@ func changesPasses(t *wire.Txn) bool {
 	}
 	op, given := &t.Ops[0], ParsePasses(t.Ops[0].Value)
 	_, member := RecordOf(op.Name)
-	own := len(t.Checks) == 0 && member == t.Acting.Member && len(given.Own) <= MaxPasses
-	suspends := slices.Equal(t.Checks, []wire.Check{AsOfficer}) && member != 0 && len(given.Own) == 0 && t.Acting.Last == op.Name.Group
+	own := member == t.Acting.Member && len(given.Own) <= MaxPasses &&
+		(len(t.Checks) == 0 || len(t.Checks) == 1 && t.Checks[0].Kind == wire.CheckVersion && t.Checks[0].Name == op.Name)
+	suspends := asOfficer(t) && member != 0 && len(given.Own) == 0 && t.Acting.Last == op.Name.Group
 	return (own || suspends) && sameOps(t.Ops, []wire.Op{{Kind: wire.OpPut, Name: op.Name, Value: given.Encode()}})
 }
 
 func (p *part) passesBreach() failure {
 	given := ParsePasses(p.txn.Ops[0].Value)
-	if len(p.txn.Checks) > 0 {
+	if asOfficer(p.txn) {
 		return p.suspensionBreach(given.Issued)
 	}
 	s := &p.standings()[0]
@@ -125,7 +128,7 @@ func (p *part) suspensionBreach(issued wire.ShortID) failure {
 // strikes reports whether a member shortens its own list. That needs no room, and passes the mark of its refusals, since a
 // thief can use up both. Only changes that the budget has paid for can lengthen it.
 func (p *part) strikes() bool {
-	return changesPasses(p.txn) && len(p.txn.Checks) == 0 && len(ParsePasses(p.txn.Ops[0].Value).Own) < len(p.standings()[0].passes)
+	return changesPasses(p.txn) && !asOfficer(p.txn) && len(ParsePasses(p.txn.Ops[0].Value).Own) < len(p.standings()[0].passes)
 }
 
 // isRosterGrant reports whether a name is that of a member's grant in the roster, which lists its groups, or of an invitation.
