@@ -24,19 +24,22 @@ type pulse struct {
 	excess, at time.Duration
 }
 
-func (s *pulse) starved() bool { return s.excess >= starvedBy }
+// starved also covers a machine whose stalls are rarer, but long and lasting.
+func (p *Pacemaker) starved() bool {
+	return p.pulse.excess >= starvedBy || p.Machine.Lateness() >= 2*busyLateness
+}
 
 func (p *Pacemaker) takePulse() {
 	s, now, stall := &p.pulse, p.Host.Elapsed(), p.pulse.alarm.Late()
 	if stall < busyLateness {
 		stall = 0
 	}
-	was, ran := s.starved(), now-s.at-stall
+	was, ran := p.starved(), now-s.at-stall
 	s.excess = min(max(s.excess-ran/bearable, 0)+min(stall, starvedBy)*(bearable-1)/bearable, 2*starvedBy)
 	if s.at = now; s.excess > 0 && p.Leads() {
 		s.alarm.Within(busyLateness)
 	}
-	if s.starved() && !was {
+	if p.starved() && !was {
 		p.transfer.alarm.Within(0)
 	}
 }

@@ -19,10 +19,10 @@ func (p *Pacemaker) whyEnded(next uint64) string {
 	switch {
 	case own && !p.Leads():
 		return "the coordinator had restarted"
-	case own && p.pulse.starved():
+	case own && p.transfer.why == forTime:
 		return "the coordinator was starved"
-	case own && p.transfer.askedAt > 0 && p.transfer.relief:
-		return "the coordinator had asked for relief"
+	case own && p.transfer.why == forUplink:
+		return "the coordinator had asked for a better uplink"
 	case own && p.transfer.askedAt > 0:
 		return "the coordinator had offered its role to a nearer voter"
 	case p.attempts == 0 && p.Cohort.Coordinator(next) != p.Self:
