@@ -33,6 +33,8 @@ const (
 	// An entry is written as the top of its position, its key, and its address.
 	placeBytes = 4
 	headBytes  = placeBytes + len(wire.Key{})
+	// entryAddrBytes has room for any IPv6 address, and for most names.
+	entryAddrBytes = 64
 )
 
 // Entry is a public peer, and about where it lies. Nothing in it is trusted.
@@ -44,8 +46,11 @@ type Entry struct {
 // Entries are in the ring's order.
 type Entries []Entry
 
-// EntriesOf sorts some peers.
+// EntriesOf sorts some peers. An address is one holder's word, so those that would spoil or swell a file are left out.
 func EntriesOf(peers []Entry) Entries {
+	peers = slices.DeleteFunc(peers, func(e Entry) bool {
+		return len(e.Addr) > entryAddrBytes || strings.ContainsFunc(e.Addr, func(r rune) bool { return r <= ' ' || r > '~' })
+	})
 	slices.SortStableFunc(peers, func(a, b Entry) int { return cmp.Compare(a.Position, b.Position) })
 	return peers
 }

@@ -3,6 +3,7 @@ package courier_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +55,16 @@ func TestEntriesAreSavedSmallAndDamageIsReported(t *testing.T) {
 	for _, bad := range []string{`"x"`, `"AAAA@host:1"`, string(text[:49]) + `"`} {
 		require.ErrorContains(t, json.Unmarshal([]byte(bad), &read), "damaged")
 	}
+}
+
+func TestALyingHoldersAddressesSpoilNoFile(t *testing.T) {
+	var told []courier.Entry
+	for _, addr := range []string{"two words:1", "a\u2003b:1", "line\n:1", strings.Repeat("x", 200) + ":1", "a@b:1", "[2001:db8::1]:7400"} {
+		told = append(told, courier.Entry{Hint: wire.Hint{Addr: addr}})
+	}
+	text, err := json.Marshal(courier.EntriesOf(told))
+	require.NoError(t, err)
+	var read courier.Entries
+	require.NoError(t, json.Unmarshal(text, &read))
+	require.Equal(t, courier.Entries{{Hint: wire.Hint{Addr: "a@b:1"}}, {Hint: wire.Hint{Addr: "[2001:db8::1]:7400"}}}, read)
 }
