@@ -44,7 +44,7 @@ func newTable(locate func(string) ring.Position) (*table, error) {
 	t := &table{files: &scratchFS{FS: vfs.NewMem(), tables: map[string]scratchTable{}}, locate: locate}
 	var err error
 	t.db, err = pebble.Open("", &pebble.Options{
-		FS: t.files, Logger: t.files, DisableWAL: true, DisableTableStats: true, MaxManifestFileSize: tableMemoryBytes,
+		FS: t.files, Logger: t.files, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, DisableTableStats: true, MaxManifestFileSize: tableMemoryBytes,
 		MemTableSize: tableMemoryBytes, MemTableStopWritesThreshold: 8, CacheSize: 4 * tableMemoryBytes,
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 	})
