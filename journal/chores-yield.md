@@ -27,10 +27,10 @@ These are [four real voters](../experiments/real-data/README.md) and a client on
 
 **A wrong guess.** We took expiry's long tail for the length of one chore, and cut that from 2,048 keys to 256 in a busy arc. The p99 only fell from about 500 ms to 445.
 
+Gets of keys that have just expired are requests too: [BP1](bugs/BP1-gets-of-expired-keys-crawled.md).
+
 ## What is left
 
-- **Compaction does not yield.** During expiry it took half of a voter's CPU, and wrote 10 to 25 MB/s. Most of that is Pebble's compaction of tables that are dense with tombstones: in the flood of reads below, a voter with it turned off wrote 16 MB in 20 s, and the others over 200.
+- **Compaction does not yield.** During expiry it took half of a voter's CPU, and wrote 10 to 25 MB/s. Most of that is Pebble's compaction of tables that are dense with tombstones: in a flood of reads of those keys, a voter with it turned off wrote 16 MB in 20 s, and the others over 200.
   It is still on, since scans of lists that are trimmed at one end may need it, and we have not measured those.
-- **Reading many keys that have just expired is slow.** With 256 such gets under way during that expiry, blocks took over a second, and a third of the tries failed. Each get's key is a run of its own, and each run is a scan that sorts the keys of the uncommitted blocks again (`kv.Layer.KeysIn`).
-  Those scans took two thirds of the coordinator's time. We have not run this on earlier code, but a slower sweep leaves such keys about for longer.
 - A recount takes longer in a busy arc, so [T8](bugs/T8-counts-after-splits.md) lasts longer.

@@ -192,6 +192,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 		report, err := backup.Import{
 			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Unreadable: c.Unreadable,
 			Progress: progress.show, Phases: progress.begin,
+			Ripening: sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "waiting 30 s or more for the holders to promise the room") }),
 			Waiting: sync.OnceFunc(func() {
 				fmt.Fprintln(os.Stderr, "waiting for room: the ring remembers each write for about 90 minutes, and that counts against the quota. "+
 					"The import carries on by itself, and is quicker with a larger quota")

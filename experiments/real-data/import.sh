@@ -16,9 +16,11 @@ if [ -z "${SEED:-}" ]; then
 else
 	RANDOM=$SEED
 	lines j | "$program" import --app "$dir/app.json" 2>&1 | tail -n 1
-	for _ in 1 2 3 4 5 6; do
+	for _ in 1 2 3 4; do
+		: >"$dir/import.log"
 		"$program" import --replace "$dir/in.jsonl" --app "$dir/app.json" 2>"$dir/import.log" &
-		sleep $((2 + RANDOM % ${GAP:-10}))
+		until grep -Eq "^(deleted|imported|wrote)" "$dir/import.log" || ! kill -0 $!; do sleep 0.2; done
+		sleep $((RANDOM % ${GAP:-10}))
 		victims=$((RANDOM % 3 ? RANDOM % 4 : -1))
 		((victims >= 0)) || victims="0 1 2 3"
 		ring kill $victims

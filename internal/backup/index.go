@@ -7,8 +7,8 @@ type index struct {
 	*table
 	// pass counts scans. Each one ends by dropping the keys that it did not see, so it may wrap round.
 	pass uint8
-	// dropped is whether it has ever lost a key.
-	dropped bool
+	// dropped is whether it has ever lost a key, and resumed whether it had any before the first pass.
+	dropped, resumed bool
 }
 
 // indexed is a row. One that is not held has been dropped in that pass.
@@ -46,6 +46,9 @@ func (x *index) look(c cursor, key string) indexed { return indexedOf(c.seek(x.s
 
 // see spares a key from the end of this pass, and gives its version, or 0.
 func (x *index) see(c cursor, key string) uint64 {
+	if x.pass == 1 && !x.resumed {
+		return 0
+	}
 	s := x.slotOf(key)
 	row := indexedOf(c.seek(s))
 	if row.seen = x.pass; row.held {

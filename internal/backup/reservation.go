@@ -43,6 +43,7 @@ type reservation struct {
 	// run begins with the file's checksum, so that a rerun knows its own.
 	run      uint64
 	replaces bool
+	ripening func()
 	// begun is whether any step was sent. inherited is whether another run had one first, and resumed whether that was of this file.
 	begun, inherited, resumed atomic.Bool
 	// held is set once writes must name the run.
@@ -144,6 +145,9 @@ func (r *reservation) raiseIn(ctx context.Context, l *arcLoad, step func(wire.Re
 		}
 		var got client.Reservation
 		got, err = step(wire.ReserveKeep, l.levels(bytes))
+		if got.Asking && r.ripening != nil {
+			r.ripening()
+		}
 		for polls := 0; err == nil && got.Level < bytes && got.Asking && polls < ripePolls; polls++ {
 			if !pause(ctx, max(txn.Ripening*time.Duration(1-polls), time.Second)) {
 				return interrupted(ctx)

@@ -115,6 +115,7 @@ func openSpool(file *os.File, app *ringcohort.App, locate func(string) ring.Posi
 	// This stops at a frame that a crash has torn, or that is of another format or purpose.
 	s.size, _ = s.eachRead(func(r row, _ int64) error {
 		s.held.set(string(r.key), r.number)
+		s.held.resumed = true
 		return nil
 	})
 	if _, err = file.WriteAt([]byte(heading(spoolFormat)), 0); err == nil {

@@ -124,7 +124,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 			f.swept = true
 			f.tidyAlarm.Within(lookEvery)
 		}
-		if f.reaper.expect(txn.SoonestExpiry(result)); result.Ticket.Step == wire.StepVote {
+		if f.reaper.expect(txn.SoonestExpiry(result)); txn.ServesRequest(result) {
 			f.reaper.busyUntil = f.host.Elapsed() + grace
 		}
 		if result.Verdict == wire.VerdictFull || result.Verdict.Yes() && txn.HoldValues(result.Ops) {

@@ -49,9 +49,11 @@ func isChore(entry *wire.Entry) bool {
 
 func (c *chores) note(entry *wire.Entry, now time.Duration) {
 	if entry.Step == wire.StepVote && !isChore(entry) {
-		c.wantedUntil = now + companyLife
+		c.expect(now)
 	}
 }
+
+func (c *chores) expect(now time.Duration) { c.wantedUntil = now + companyLife }
 
 // allowance is the work that chores may begin in a block. A slice is run twice, one after the other: by its
 // coordinator, and then by the voters. Only the second shows in its cost.

@@ -161,6 +161,51 @@ func TestAReadOfAnOverdueKeyWaitsForOneBlock(t *testing.T) {
 	}
 }
 
+type scanCounter struct {
+	kv.Reader
+	scans int
+}
+
+func (c *scanCounter) Scan(within kv.Range, visit func(key, value []byte) bool) {
+	c.scans++
+	c.Reader.Scan(within, visit)
+}
+
+// A scan sorts the changes of every block in flight, and passes over all the keys that have gone.
+func TestGetsOfOverdueKeysCostNoScansAndMakeChoresYield(t *testing.T) {
+	a, pool := newArc(t, ring.Arc{}), txn.NewPool()
+	var queries []*wire.Query
+	for i := range 300 {
+		k := wire.Name{Group: txntest.ID(1), Key: txntest.ID(i)}
+		a.do(lasting(time.Second, put(k, "v")))
+		queries = append(queries, a.query(get(k)))
+	}
+	a.Pass(time.Second)
+	view := a.View()
+	for _, query := range queries[:256] {
+		_, ok := view.Answer(query)
+		require.False(t, ok)
+	}
+	scansOf := func(ops []wire.Op) int {
+		state := &scanCounter{Reader: a.State}
+		txn.Execute(kv.NewLayer(state), a.At(), []wire.Entry{txn.Unsigned(wire.StepForget, wire.Txn{Ops: ops})})
+		return state.scans
+	}
+	runs := view.Overdue.Ops(func([]byte) bool { return true })
+	require.Equal(t, scansOf(runs[:1]), scansOf(runs))
+
+	pool.Lapse(view.Overdue)
+	require.True(t, txn.ServesRequest(resultOf(a.Fill(pool, time.Minute)[0])), "the search for expiries goes gently then")
+	for i, query := range queries {
+		_, ok := a.View().Answer(query)
+		require.Equal(t, i < 256, ok)
+	}
+	for _, entries := range []int{1, 0} {
+		require.NoError(t, pool.Add(txn.Unsigned(wire.StepForget, a.request()), time.Minute))
+		require.Len(t, a.Fill(pool, time.Minute), entries, "a second chore waits for the first")
+	}
+}
+
 func TestExpiriesFollowASplitAndLeaveNothingBehind(t *testing.T) {
 	a := newArc(t, ring.Arc{})
 	for batch := range 80 {

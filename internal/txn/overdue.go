@@ -43,12 +43,17 @@ func (b *block) lapseRuns(chore *wire.Txn) {
 		}
 		b.dated = true
 		var due [][]byte
-		scanSome(&b.layer, spaceExpiry.from(b.Arc, op.Label), int(min(op.Limit, uint32(left))), func(key, value []byte) bool {
-			if left--; isExpiryKey(b.Arc, key) && decodeExpiry(value).due(b.Clocks) {
+		note := func(key, value []byte) bool {
+			if left--; value != nil && isExpiryKey(b.Arc, key) && decodeExpiry(value).due(b.Clocks) {
 				due = append(due, key)
 			}
 			return true
-		})
+		}
+		if op.Limit == 1 { // each get has such a run, and a scan would pass over all that has lapsed after it
+			note(op.Label, b.layer.Get(op.Label))
+		} else {
+			scanSome(&b.layer, spaceExpiry.from(b.Arc, op.Label), int(min(op.Limit, uint32(left))), note)
+		}
 		for j := 0; j < len(due) && !b.cutShort(start); j++ {
 			if c, ok := b.dueCell(&b.layer, due[j]); ok {
 				b.lapse(&c)
@@ -133,7 +138,13 @@ func (p *Pool) addLapses(f *filling) {
 	}
 	if p.overdue = nil; len(chore.Ops) > 0 {
 		f.addChore(entry)
+		p.chores.expect(f.now)
 	}
+}
+
+// ServesRequest reports whether a step was an app's, or one that addLapses made for reads. Only those have no id.
+func ServesRequest(result *wire.Result) bool {
+	return result.Ticket.Step == wire.StepVote || result.Ticket.Step == wire.StepForget && result.ID == wire.ID{}
 }
 
 // ExpirySearch goes through an arc's expiring keys, a slice at a time, for the runs that are due.

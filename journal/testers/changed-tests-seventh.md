@@ -9,7 +9,7 @@ Edits that are not listed are mechanical or stricter.
 |---|---|---|
 | The ledger in `TestOverloadIsRefusedEarlyAndEndsWithItsCause` | A flood had to keep two thirds of the best rate, not 90%. The old limit passes on seeds 1 to 4, at the old load and the new (ran) | It has its 90% again. So has one app's flood, whose mark is gone |
 | [J40](../bugs/J40-slow-seated-copies.md)'s test | Its successor has 13 standbys, 2 seeds for 5 and half the time, and times no copy. Copies after a storm are no faster, and no open bug said that they take twice what their lines need | Those figures are in [E32](../bugs/E32-a-seat-without-a-vote.md). No test times such copies |
-| `TestTablesThatAwaitDeletionCauseNoCompaction` | It writes twice as much, with no reason given. The old form has 14 or 15 compactions, where it had 8, and 15 fails (ran) | It still catches its fault: 39 against 20, with a limit of 30 (ran). The rise is not traced |
+| `TestTablesThatAwaitDeletionCauseNoCompaction` | It writes twice as much, with no reason given. The old form has 14 or 15 compactions, where it had 8, and 15 fails (ran) | It still catches its fault: 39 against 20, with a limit of 30 (ran). Traced: large values now lie in blob files, which a compaction does not rewrite. So 2 MB more awaits deletion after each, where it was all 6 MB, and the store spaces them out later. The test has its first workload and limit again, with small values (8 or 9, and 19 or 20 with the fault), and keeps the other |
 
 ## Weaker for a reason
 
