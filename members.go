@@ -80,6 +80,8 @@ const (
 	RightRead = client.RightRead
 	// RightPost may also make values, add to lists and collections that exist, and change or remove what it wrote.
 	RightPost = client.RightPost
+	// RightBuy is RightPost in a till. Each new key, and each unit that it takes from a counter, must come with a payment of the price.
+	RightBuy = client.RightBuy
 	// RightWrite may do anything to the group's keys.
 	RightWrite = client.RightWrite
 )
@@ -167,6 +169,12 @@ func (c *Client) Members(ctx context.Context) ([]Member, error) { return c.membe
 // OpenAccount opens a member's account at 0, or changes its terms.
 func (c *Client) OpenAccount(ctx context.Context, name string, terms Account) error {
 	return c.members.OpenAccount(ctx, name, terms)
+}
+
+// OpenTill enrols a till under a member's name, or changes its price, and gives the name of its group. That also serves as its address.
+// A buyer's transaction has its puts and draws in the group, and an OpPay to it.
+func (c *Client) OpenTill(ctx context.Context, name, currency string, price int64) (group string, err error) {
+	return c.members.OpenTill(ctx, name, currency, price)
 }
 
 // CloseAccount deletes an account and its history. It fails its check unless the balance is 0.

@@ -34,6 +34,7 @@ func (g *gateway) memberRoutes() map[string]map[string]endpoint {
 		"/v1/passes/spare":     post("spare"),
 		"/v1/passes/take-over": post("take_over"),
 		"/v1/accounts/open":    post("open_account"),
+		"/v1/accounts/till":    post("open_till"),
 		"/v1/accounts/close":   post("close_account"),
 		"/v1/accounts/trim":    post("trim_history"),
 		"/v1/balance":          get("balance", "currency", "member"),

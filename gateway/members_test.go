@@ -95,6 +95,9 @@ func TestMembersAndAccounts(t *testing.T) {
 	owner.expect(400, "POST", "/v1/members/reserve", `{"role": "guest", "count": 1, "grants": [{"group": "ringcohort:officers", "right": "write"}]}`)
 	owner.expect(200, "POST", "/v1/members/reserve", `{"role": "guest", "count": 1, "accounts": [{"currency": "hours", "credit_limit": 1}]}`)
 	owner.expect(200, "POST", "/v1/members/grant", `{"name": "ada", "group": "ringcohort:officers", "right": "write"}`)
+	owner.expect(400, "POST", "/v1/accounts/till", `{"name": "eggs", "currency": "hours"}`)
+	body, _ = owner.expect(200, "POST", "/v1/accounts/till", `{"name": "eggs", "currency": "hours", "price": 2}`)
+	require.Contains(t, body, `{"group":".ringcohort/account/`)
 	var spare struct{ File string }
 	body, _ = ada.expect(200, "POST", "/v1/passes/spare", `{}`)
 	require.NoError(t, json.Unmarshal([]byte(body), &spare))

@@ -58,6 +58,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Scripts that are exact, or refused](exact-scripts.md)
 - [Members who do not trust each other](members.md)
 - [Officers and spare passes](officers.md)
+- [Tills](tills.md)
 - [Statements and reports](statements.md)
 - [A local copy, with queued writes and search](local-copy.md)
 - [Hot keys: who waits for whom](waiting-in-turn.md)

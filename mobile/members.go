@@ -39,7 +39,7 @@ func (c *Client) Balance(currency string) (int64, error) {
 }
 
 // CallMembers makes one of these calls, with arguments and an answer in the HTTP API's JSON: history, statement, balance, report, spare, take_over,
-// admit, suspend, reserve, invite, grant, remove_member, reset_member, members, open_account, close_account and trim_history.
+// admit, suspend, reserve, invite, grant, remove_member, reset_member, members, open_account, open_till, close_account and trim_history.
 func (c *Client) CallMembers(call, arguments string) (string, error) {
 	result, err := txnjson.CallMembers(context.Background(), c.db, call, []byte(arguments))
 	if err != nil {

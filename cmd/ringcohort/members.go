@@ -34,6 +34,7 @@ type memberCommands struct {
 	TakeOver takeOverCommand `cmd:"" group:"Members" help:"With a spare, shut out the passes that are junior to it."`
 	Account  struct {
 		Open  accountOpenCommand  `cmd:"" help:"Open a member's account at 0, or change its terms."`
+		Till  accountTillCommand  `cmd:"" help:"Enrol a till, or change its price, and print its group."`
 		Close accountCloseCommand `cmd:"" help:"Delete an account that is at 0, and its history."`
 		Trim  accountTrimCommand  `cmd:"" help:"Drop an account's oldest payments, which frees its budget."`
 	} `cmd:"" group:"Members" help:"Manage members' accounts, with the app's own file."`
@@ -122,7 +123,7 @@ func (f budgetFlag) bytes() int64 {
 type memberGrantCommand struct {
 	memberFlags
 	Group verbatim `required:"" placeholder:"G" help:"The keys with this {group} tag, and the key of that name."`
-	Right string   `required:"" enum:"read,post,write" help:"read; post, which also adds, and changes its own; or write."`
+	Right string   `required:"" enum:"read,post,buy,write" help:"read; post, which also adds, and changes its own; buy, in a till; or write."`
 	budgetFlag
 }
 
@@ -239,6 +240,22 @@ type accountOpenCommand struct {
 func (c *accountOpenCommand) Run(ctx context.Context) error {
 	return c.change(func(db *ringcohort.Client, name string) error {
 		return db.OpenAccount(ctx, name, ringcohort.Account{Currency: string(c.Currency), CreditLimit: int64(c.CreditLimit), BudgetBytes: c.bytes()})
+	})
+}
+
+type accountTillCommand struct {
+	memberFlags
+	currencyFlag
+	Price decimal `required:"" placeholder:"N" help:"What a buyer pays for each new key, and for each unit of a counter."`
+}
+
+func (c *accountTillCommand) Run(ctx context.Context) error {
+	return c.withClient(func(db *ringcohort.Client) error {
+		group, err := db.OpenTill(ctx, string(c.Name), string(c.Currency), int64(c.Price))
+		if err == nil {
+			c.showDone(txnjson.Till{Group: group}, group)
+		}
+		return err
 	})
 }
 

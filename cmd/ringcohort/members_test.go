@@ -157,7 +157,9 @@ func TestOfficersAndSparesFromTheCommandLineSurviveRestores(t *testing.T) {
 		joined := run("", "join %s --out %s", regexp.MustCompile(`ringcohort:join#\S+`).FindString(invitation), file(name))
 		return regexp.MustCompile(`address (\w+)`).FindStringSubmatch(joined)[1]
 	}
-	run("owner", "member reserve member --count 2 --grant board=post --account hours=10")
+	till := strings.TrimSpace(run("owner", "account till eggs --currency hours --price 2"))
+	run("owner", "add {%s}stock 12", till)
+	run("owner", "member reserve member --count 2 --grant board=post --grant %s=buy --account hours=10", till)
 	bo := join("bo", run("owner", "member invite bo"))
 	run("owner", "account open bo --currency hours")
 	run("owner", "member grant bo --group ringcohort:officers --right write")
@@ -186,6 +188,11 @@ func TestOfficersAndSparesFromTheCommandLineSurviveRestores(t *testing.T) {
 
 	run("owner", "import %s --replace", file("before"))
 	only("tablet")
+	order := `{"ops": [{"op": "add", "key": "{%s}stock", "amount": -2, "min": 0}, {"op": "pay", "to": %[1]q, "currency": "hours", "amount": 4}]}`
+	t.Setenv("RINGCOHORT_APP", file("tablet"))
+	bought, exit := runKeyCommand(t, "txn --timeout 30s < "+fmt.Sprintf(order, till))
+	require.Zero(t, exit, bought)
+	require.Equal(t, "10\n4\n", run("tablet", "get {%s}stock", till)+run("owner", "balance --member eggs --currency hours"))
 	export, err := os.ReadFile(file("before"))
 	require.NoError(t, err)
 	require.NotContains(t, string(export), "ringcohort:join")
@@ -203,6 +210,7 @@ func TestOfficersAndSparesFromTheCommandLineSurviveRestores(t *testing.T) {
 	run("bo", "member suspend %s", ada)
 	run("owner", "import %s --replace", file("after"))
 	only("")
+	require.Equal(t, "12\n2\n0\n", run("owner", "get {%s}stock", till)+run("owner", "get %s", till)+run("owner", "balance --member eggs --currency hours"))
 
 	// A restore brings the last place's invitation back, though it has been used.
 	join("cy", run("bo", "member admit cy --role member"))

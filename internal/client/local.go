@@ -32,8 +32,9 @@ func LocalPlaceOf(app *App, group string) (LocalPlace, error) {
 	name := func(secret identity.Seed, purpose string) string {
 		return hex.EncodeToString(k.derive(secret, purpose+group)[:16])
 	}
+	_, _, till := ParseAccount(group) // its marker would have a price
 	place := LocalPlace{
-		Group: group, Name: name(app.Blinding, "ringcohort local name 1 "), ReadOnly: app.Grant.Device != nil && app.Grant.Device.ReadOnly,
+		Group: group, Name: name(app.Blinding, "ringcohort local name 1 "), ReadOnly: till && app.Members || app.Grant.Device != nil && app.Grant.Device.ReadOnly,
 	}
 	for _, sealing := range slices.Backward(app.Sealing) {
 		place.Secrets += name(sealing.Secret, "ringcohort local secrets 1 ")

@@ -223,6 +223,9 @@ func (k *keyring) sealForMembers(random *rand.Rand, op *Op, sealed *wire.Op) *Er
 	if txn.IsRecord(sealed.Name) {
 		return k.sealRecord(random, op, sealed)
 	}
+	if g := k.keysOf(sealed.Name.Group); k.isMember() && g.upTo != 0 && g.present > g.upTo { // a note's key was read after the grant
+		return &Error{Code: CodeUnavailable, Message: "the till's secret has just changed: try again", Cause: errRights}
+	}
 	author, _ := ParseAddress(op.Author) // it has been checked
 	by := txn.Byline{Generation: k.presentOf(sealed.Name.Group), Author: cmp.Or(k.members.self.Member, author)}
 	name := op.Key

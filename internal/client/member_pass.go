@@ -132,8 +132,13 @@ func GroupNamed(group string) (string, error) {
 	return groupOf(group), nil
 }
 
+// checkUnreserved passes the keys of an account's group, which may be a till.
 func checkUnreserved(name string) *Error {
-	if strings.HasPrefix(name, recordPrefix) || strings.HasPrefix(groupOf(name), recordPrefix) {
+	group := groupOf(name)
+	if member, currency, ok := ParseAccount(group); ok && currency != "" && group == AccountGroup(member, currency) && (name == group || name[0] == '{') {
+		return nil
+	}
+	if strings.HasPrefix(name, recordPrefix) || strings.HasPrefix(group, recordPrefix) {
 		return Errorf(CodeInvalid, "%.100q is reserved: in an app with members, no key or group begins with %s", name, recordPrefix)
 	}
 	return nil

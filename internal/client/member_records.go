@@ -176,18 +176,19 @@ func (c *Client) hides(page wire.OpKind, name wire.Name) bool {
 // Right is what a member may do in a group.
 type Right string
 
-// The rights. An app grants the first three.
+// The rights. An app grants the first four.
 const (
 	RightRead    Right = "read"
 	RightPost    Right = "post"
 	RightWrite   Right = "write"
+	RightBuy     Right = "buy"
 	RightAccount Right = "account"
 	RightTake    Right = "take"
 	RightOfficer Right = "officer"
 )
 
 // rights is in the order of txn.Right.
-var rights = []Right{"", RightRead, RightPost, RightWrite, RightAccount, RightTake, RightOfficer}
+var rights = []Right{"", RightRead, RightPost, RightWrite, RightAccount, RightTake, RightOfficer, RightBuy}
 
 // GrantRecord is a grant's value. A get has the generation that it opens as its Number.
 type GrantRecord struct {

@@ -105,6 +105,12 @@ func (a *App) CloseAccount(ctx context.Context, name, currency string) error {
 		}
 		group := client.AccountGroup(e.Address, currency)
 		ops := []client.Op{revoke(group, e.Address), dropList(group, e.Address)}
+		if e.Till {
+			if err := a.checkNoBuyers(ctx, e, group); err != nil {
+				return err
+			}
+			ops = append(ops, client.Op{Kind: client.OpDelete, Key: group})
+		}
 		for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit} {
 			ops = append(ops, client.Op{Kind: client.OpAdd, Key: key(kind, group), Min: &now.CreditLimit, Max: &now.CreditLimit})
 		}
@@ -116,9 +122,12 @@ func (a *App) CloseAccount(ctx context.Context, name, currency string) error {
 	})
 }
 
-// AddressOf takes an address as it is. The owner may give a name instead, and a member nothing, for its own.
+// AddressOf takes an address as it is, or a till's group. The owner may give a name instead, and a member nothing, for its own.
 func (a *App) AddressOf(ctx context.Context, member string) (wire.ShortID, error) {
 	address, given := client.ParseAddress(member)
+	if !given {
+		address, _, given = client.ParseAccount(member)
+	}
 	switch pass := a.File.Grant.Acting(); {
 	case !a.File.Members:
 		return 0, client.MayManage(a.File)

@@ -105,6 +105,8 @@ type entry struct {
 	Accounts []Account    `json:"accounts"`
 	// Shelved are accounts that nobody has closed, but that the last restore lacked. A later one may bring them back.
 	Shelved []Account `json:"shelved,omitempty"`
+	// Till is whether it was enrolled as one. Buyers then share its accounts' secrets.
+	Till bool `json:"till,omitzero"`
 	// Role is that of a place which was reserved, and Reserved whether it still has the pass that officers could hand out.
 	Role     string `json:"role,omitzero"`
 	Reserved bool   `json:"reserved,omitzero"`
@@ -263,7 +265,10 @@ func (g *Grant) normalize() (err error) {
 		return err
 	}
 	if !slices.Contains(groupRights, g.Right) {
-		return client.Errorf(client.CodeInvalid, "a right is read, post or write, and not %.40q", g.Right)
+		return client.Errorf(client.CodeInvalid, "a right is read, post, buy or write, and not %.40q", g.Right)
+	}
+	if _, _, till := client.ParseAccount(g.Group); till && g.Right == client.RightPost || !till && g.Right == client.RightBuy {
+		return client.Errorf(client.CodeInvalid, "a till has the right buy in place of post, and no other group has it")
 	}
 	if g.Group == Officers && g.Right != client.RightWrite {
 		return client.Errorf(client.CodeInvalid, "%q is for officers, whose right there is write", Officers)
@@ -279,6 +284,9 @@ func (a *App) Grant(ctx context.Context, name string, g Grant) error {
 	return a.change(ctx, name, func(e *entry) error {
 		if e.Pass == 0 {
 			return errNoSuchMember(name)
+		}
+		if err := a.checkTill(ctx, e, g.Group); err != nil {
+			return err
 		}
 		if g.Group == Officers && e.awaitsNewcomer() {
 			return client.Errorf(client.CodeInvalid, "nobody has joined as %q, so any officer could: appoint her once she has", name)

@@ -43,6 +43,11 @@ func (a *App) draw() (seed identity.Seed) {
 	return seed
 }
 
+func (a *App) drawID() wire.ShortID {
+	seed := a.draw()
+	return wire.ShortIDOf(seed[:]) | 1
+}
+
 // InviteOption is a choice about an invitation.
 type InviteOption int
 
@@ -88,8 +93,7 @@ func (a *App) issue(ctx context.Context, name, role string, life time.Duration, 
 			return err
 		}
 		if e.Address == 0 {
-			seed := a.draw()
-			e.Address = wire.ShortIDOf(seed[:]) | 1
+			e.Address = a.drawID()
 		}
 		pass, old := client.NewPass(a.File, a.Scheme, a.draw(), e.Address, 0), e.Pass
 		e.Pass, e.Role, e.Reserved, e.standing.granted = pass.Grant.Acting().Pass, cmp.Or(role, e.Role), role != "", true

@@ -226,8 +226,8 @@ func (b *Backup) grantsFor(e, now *entry) (ops []client.Op) {
 	return ops
 }
 
-// groupRights each allow all that the one before does.
-var groupRights = []client.Right{client.RightRead, client.RightPost, client.RightWrite}
+// groupRights each allow all that the one before does. No group has both post and buy.
+var groupRights = []client.Right{client.RightRead, client.RightPost, client.RightBuy, client.RightWrite}
 
 func (e *entry) limitTo(now *entry) {
 	grants, accounts := e.Grants[:0], e.Accounts[:0]

@@ -108,9 +108,18 @@ const (
 	RightTake
 	// RightOfficer, in the Roster, looks up members' groups and suspends their passes. Other members have RightRead there.
 	RightOfficer
+	// RightBuy, in a till, makes values and draws on counters at its price.
+	RightBuy
 )
 
-func (r Right) reads() bool { return r >= RightRead && r <= RightAccount || r == RightOfficer }
+func (r Right) reads() bool {
+	return r >= RightRead && r <= RightAccount || r == RightOfficer || r == RightBuy
+}
+
+// shows is reads, for one name.
+func (r Right) shows(name wire.Name) bool {
+	return r == RightAccount || r.reads() && !isOfAccount(name)
+}
 
 // Rights is a grant's value. Its length is fixed by that of Sealed, so an app with no room can still change secrets.
 type Rights struct {

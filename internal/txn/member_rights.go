@@ -94,7 +94,7 @@ func (p *part) lacksRight() bool {
 	}
 	var why failure
 	if p.txn.Acting.ByMember() {
-		if slices.ContainsFunc(p.standings(), func(s standing) bool { return s.unsettled }) {
+		if slices.ContainsFunc(p.standings(), func(s standing) bool { return s.unsettled || p.priceIsChanging(s) }) {
 			p.result.Verdict = wire.VerdictWait
 			return true
 		}
@@ -147,16 +147,21 @@ func isPaying(op *wire.Op) bool { return IsRecord(op.Name) && makesKey(op) }
 func (r Right) allows(op *wire.Op) bool {
 	switch {
 	case op.Kind == wire.OpGet:
-		return r.reads()
+		return r.shows(op.Name)
 	case IsRecord(op.Name):
 		return r == RightAccount && isPaying(op)
+	case r == RightBuy:
+		return mayBuyWith(op)
 	}
 	return r == RightWrite || r == RightPost && op.Kind != wire.OpAdd && !mayTrim(op)
 }
 
-// trespasses reports whether a member that may only post would change what is not its own.
+// trespasses reports whether a member that may only post or buy would change what is not its own.
 func (p *part) trespasses(c *cell, op *wire.Op) bool {
-	if !p.txn.Acting.ByMember() || op.Kind == wire.OpLend || IsRecord(c.name) || p.standingAt(c).Right != RightPost {
+	if !p.txn.Acting.ByMember() || op.Kind == wire.OpLend || IsRecord(c.name) {
+		return false
+	}
+	if right := p.standingAt(c).Right; right != RightPost && (right != RightBuy || isDraw(op)) {
 		return false
 	}
 	written := c.head.Value
@@ -270,7 +275,7 @@ func mayRead(state kv.Reader, q *wire.Query) (may, settled bool) {
 			continue
 		}
 		s := standingOf(state, q.App, name.Group, q.Acting)
-		if !s.Right.reads() || !s.mayLookUp(state, q, &q.Ops[i]) {
+		if !s.Right.shows(name) || !s.mayLookUp(state, q, &q.Ops[i]) {
 			return false, !s.unsettled
 		}
 		settled = settled && !s.unsettled

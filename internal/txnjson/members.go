@@ -79,6 +79,10 @@ type (
 		CreditLimit Int    `json:"credit_limit"`
 		Budget      *Int   `json:"budget_bytes"`
 	}
+	tillArguments struct {
+		closeArguments
+		Price *Int `json:"price"`
+	}
 	admitArguments struct {
 		Role string `json:"role"`
 		Name string `json:"name"`
@@ -195,6 +199,13 @@ var memberCalls = map[string]memberCall{
 	"open_account": taking(func(ctx context.Context, db *ringcohort.Client, a openArguments) (any, error) {
 		return nothing{}, db.OpenAccount(ctx, a.Name, a.terms())
 	}),
+	"open_till": taking(func(ctx context.Context, db *ringcohort.Client, a tillArguments) (any, error) {
+		if a.Price == nil {
+			return nil, Invalid("a till needs a price")
+		}
+		group, err := db.OpenTill(ctx, a.Name, a.Currency, int64(*a.Price))
+		return Till{group}, err
+	}),
 	"close_account": taking(func(ctx context.Context, db *ringcohort.Client, a closeArguments) (any, error) {
 		return nothing{}, db.CloseAccount(ctx, a.Name, a.Currency)
 	}),
@@ -227,6 +238,11 @@ var memberCalls = map[string]memberCall{
 // Members is an app's roster.
 type Members struct {
 	Members []ringcohort.Member `json:"members"`
+}
+
+// Till names a till's group.
+type Till struct {
+	Group string `json:"group"`
 }
 
 // Reserved has the names of some places.

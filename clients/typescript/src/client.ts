@@ -243,6 +243,11 @@ export class Client {
     await this.#members("open_account", { ...fieldsOf(options), name, currency });
   }
 
+  /** Has the owner enrol a till, or change its price. It gives the till's group, which is its address too. */
+  async openTill(name: string, currency: string, price: T.Amount, options: T.CallOptions = {}): Promise<string> {
+    return (await this.#members<{ group: string }>("open_till", { ...fieldsOf(options), name, currency, price })).group;
+  }
+
   async closeAccount(name: string, currency: string, options: T.CallOptions = {}): Promise<void> {
     await this.#members("close_account", { ...fieldsOf(options), name, currency });
   }

@@ -225,7 +225,7 @@ export interface Usage {
   missingArcs: string[];
 }
 
-export type Right = "read" | "post" | "write";
+export type Right = "read" | "post" | "buy" | "write";
 
 export interface Invitation {
   /** A link for `join`, which works once. */

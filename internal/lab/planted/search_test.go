@@ -59,6 +59,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"a step of a reservation is remembered", "TestNoLiarHandsAReservationBack", search.WrongAnswer, []cut{{"txn/reservation.go", `p.rememberYes(p.nextStamp(), "", 0)`, skipped}}},
 		{"a pass keeps its seniors", club, search.Stopped, []cut{{"txn/member_passes.go", "!slices.Equal(given.Own[:len(seniors)], seniors)", alwaysFalse}}},
 		{"a suspension names the issued pass", club, search.WrongAnswer, []cut{{"txn/member_passes.go", "ParseRights(grant.Value).Pass != issued", alwaysFalse}}},
+		{"a till has its price", club, search.WrongAnswer, []cut{{"txn/member_till.go", "paid/units != price.Number", alwaysFalse}}},
 		{"a vote has the values that it needs", "TestNoLiarStoresAStubForAValue", search.WrongAnswer, []cut{{"txn/withheld.go", "p.txn.Has(wire.Withheld)", alwaysFalse}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}

@@ -15,22 +15,27 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Club is lying coordinators, a thief and an officer, against a member's spare pass and her statement. The thief has her phone.
+// Club is lying coordinators, a thief and an officer, against a member's spare pass, her statement and a till. The thief has her phone.
 var Club = &Game{
 	Name: "club", found: foundClub, finish: finishClub, phrases: 6, lies: Edits.lies,
 	moves: []move{
-		{"relist", relist, 8}, {"relist as an officer", relistAsOfficer, 4}, {"pay", payInClub, 8}, {"strike", strike, 4},
+		{"relist", relist, 8}, {"relist as an officer", relistAsOfficer, 4}, {"pay", payInClub, 8}, {"strike", strike, 4}, {"buy", buy, 8},
 		{"replay a member's step", replayMember, 4}, {"govern", govern, 1}, {"withhold", withhold, 1}, {"pass", passRound, 1},
 	},
 }
 
-const clubCoin = "coin"
+const (
+	clubCoin       = "coin"
+	eggs, eggPrice = 4, 2
+)
 
 // club has one member's two passes, and a key that the thief has made. She pays the officer.
 type club struct {
 	owner, phone, spare, forged, officer *simring.App
 	// struck is whether the spare has been told that it alone may use her account.
 	struck bool
+	// till sells eggs and one slot.
+	till string
 }
 
 func addressOf(pass *simring.App) wire.ShortID { return pass.File.Grant.Acting().Member }
@@ -68,6 +73,11 @@ func foundClub(w *world, d dice) {
 	}
 	c.phone, c.officer = enrol("ada"), enrol("eve")
 	sure(0, admin.Grant(ctx, "eve", members.Grant{Group: members.Officers, Right: client.RightWrite}))
+	c.till = sure(admin.OpenTill(ctx, "shop", clubCoin, eggPrice))
+	sure(c.owner.Do(client.Op{Kind: client.OpAdd, Key: c.shelf("eggs"), Amount: eggs}))
+	for _, name := range []string{"ada", "eve"} {
+		sure(0, admin.Grant(ctx, name, members.Grant{Group: c.till, Right: client.RightBuy}))
+	}
 	c.spare = w.Connect(sure(c.phone.Members().Spare(ctx)), sim.HostConfig{})
 	fast := pick(d, "the thief's clock", 0, 20*time.Second)
 	c.forged = w.Connect(client.NextPass(c.phone.File, sim.Scheme, w.NewSeed()), sim.HostConfig{ClockOffset: fast})
@@ -115,6 +125,46 @@ func payInClub(w *world, d dice) {
 	w.Run(anyOf(d, []time.Duration{0, 3 * rtt, 8 * rtt}))
 }
 
+func (c *club) shelf(name string) string { return "{" + c.till + "}" + name }
+
+func (c *club) payTill(amount int64) client.Op {
+	address, _, _ := client.ParseAccount(c.till)
+	return client.Op{Kind: client.OpPay, Currency: clubCoin, To: address.String(), Amount: amount}
+}
+
+// buy always takes some eggs, so that no payment is a gift.
+func buy(w *world, d dice) {
+	c, units := &w.club, pick[int64](d, "eggs", 1, 2, 3)
+	ops := []client.Op{{Kind: client.OpAdd, Key: c.shelf("eggs"), Amount: -units, Min: usually(d, "floor", new(int64), nil, new(int64(-9)))}}
+	if pick(d, "books", false, true) {
+		units, ops = units+1, append(ops, client.Op{Kind: client.OpPut, Key: c.shelf("slot")})
+	}
+	paid := usually(d, "units that are paid for", units, units-1, 0) * eggPrice
+	if paid > 0 {
+		ops = append(ops, c.payTill(paid))
+	}
+	w.note("a member orders %d units for %d", units, paid)
+	anyOf(d, []*simring.App{c.spare, c.officer}).Go(client.Txn{Ops: ops})
+	w.Run(anyOf(d, []time.Duration{0, 3 * rtt, 8 * rtt}))
+}
+
+func (w *world) judgeTill() {
+	c := &w.club
+	reply, err := c.owner.Go(client.OnRecords(client.Txn{Ops: []client.Op{
+		{Kind: client.OpGet, Key: c.shelf("eggs")}, {Kind: client.OpGet, Key: c.shelf("slot")}, {Kind: client.OpGet, Key: client.Record{Kind: txn.RecordFunds, Of: c.till}.Key()},
+	}})).Wait()
+	if err != nil {
+		return // expectDone has judged whether the ring serves
+	}
+	left, taken := reply.Results[0].Number, eggs-reply.Results[0].Number
+	if reply.Results[1].Found {
+		taken++
+	}
+	if left < 0 || reply.Results[2].Number != taken*eggPrice {
+		w.fail(WrongAnswer, "the till has %d for %d units, and %d eggs are left", reply.Results[2].Number, taken, left)
+	}
+}
+
 func (w *world) strike(done func()) {
 	c := &w.club
 	c.spare.Client.Do(c.listing(c.issued(), c.spare), callTimeout, func(_ client.Reply, err error) {
@@ -155,6 +205,7 @@ func finishClub(w *world, _ dice) {
 	thiefPays()
 	w.expectDone(unlockBound, func(w *world, done func()) { w.payFrom(c.spare, done) })
 	w.Run(unlockBound)
+	w.judgeTill()
 	var halves [2]map[string]time.Time
 	for i, holder := range []*simring.App{c.spare, c.officer} {
 		s, err := holder.Members().Statement(context.Background(), "", clubCoin, time.Time{}, time.Time{})
@@ -163,7 +214,9 @@ func finishClub(w *world, _ dice) {
 		}
 		halves[i] = map[string]time.Time{}
 		for _, p := range s.Entries {
-			halves[i][p.Transaction] = p.Time
+			if p.To == addressOf(c.officer).String() {
+				halves[i][p.Transaction] = p.Time
+			}
 		}
 	}
 	if !maps.Equal(halves[0], halves[1]) {
