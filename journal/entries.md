@@ -114,7 +114,7 @@ So a page should open few doors, and a handshake now has room for 32 kB, so that
 
 - **A page's first write takes three of its own round trips,** one between peers and the voters' two: 680 ms on a mobile link, and 765 if its entry must fetch. Only an unsafe date would shorten that.
 - **A quiet arc has no recent block,** so a transfer there waits for a probe. That is most of the tail at 1,024 arcs, where the simulated load is a hundredth of the target's for each arc. An entry could start the probe one trip sooner.
-- **A large app's new devices all begin at its file's 16 peers,** or the lab's 8. Each serves about 30 a second in full, and gives the rest directions. The target's largest app has 1,600 a second. Its file needs more peers, chosen by the arc so that their certificates stay fresh.
+- **A large app's new devices all begin at its file's 16 peers,** or the lab's 8. Each serves about 30 a second in full, and gives the rest directions. The target's largest app has 1,600 a second. Files have since been given [more peers, chosen by the arc](entries-in-files.md).
 - **A device that has run before still takes four round trips to write.** A stored time would need a clock that counts from boot, and would serve for only 18 minutes. Sessions are not resumed, and stored proofs are checked again in each run.
 - **A first contact costs its client 8.6 ms of CPU,** from 14.4, with the lab's own work (`ringlab run experiments/first-contacts/cpu.json --load 0.3 --seed 71`, one run each). Faster key agreement is part of that gain. Signatures are 23% of what is left, and handshakes 20%.
 - **A running client learns of a dead coordinator only by its silence.** A copy to the next voter was not built, since it would double an idle client's handshakes.
