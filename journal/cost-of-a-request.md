@@ -39,6 +39,40 @@ No row is large, and most of a voter's cost is paid for each beat, whatever that
 | 9 | sleeping and waking |
 | 3 | reading the peers' samples, which is the lab's |
 
+### A second look
+
+The same method, with the two builds in turn on three new seeds. The machine's speed varied by a tenth between runs, so signatures' share is the steadier measure: their number did not change.
+
+| | 68f048a2 | With [entries in files](entries-in-files.md) and what follows |
+|---|---|---|
+| A request, ms | 1.50; 1.55; 1.42 | 1.34; 1.31; **1.46** |
+| Signatures' share, % | 25; 25; 24 | 27; 29; 30 |
+| Writes' p99; reads', ms | 907, 783, 858; about 630 | 703, 690, 704; about 490 |
+
+That is about a seventh less, and **the goal of 1 ms is missed.** The later build has other changes of the same day, and most of its gain in waits is [a mended lab](bugs/NE1-the-labs-pages-took-a-round-trip-more.md).
+With no devices and no watches a request took 0.92 ms. So the rest is mostly first contacts, which were measured alone at a quarter of the load, one run each:
+
+| Each row adds to the last | A first contact, ms | A peer's packets; kB a second |
+|---|--:|---|
+| Before | 7.9 | 87; 61 |
+| A read goes to two entries, unpadded, and the TLS certificate is made when needed. The lab's pages stop trying UDP and TLS | 6.6 | 73; 49 |
+| The lab's doors answer in the handshake | 5.7 | 68; 45 |
+
+The product's part of the second row was not timed apart from the lab's.
+
+| What stands in the way | ms a request | |
+|---|--:|---|
+| Signatures | 0.4 | An answer needs 13, and a lineage 20 more. Among 1,024 arcs no certificate serves two of a client's requests, so this will rise |
+| System calls and waking | 0.4 | The loop woke 7 times for a request: 3.7 for packets, 1.4 for parity and acknowledgements, and 0.9 for the call. Under 0.5 found nothing to do |
+| Allocating and collecting | 0.2 | 85 kB a request, a third of it in the library's batches |
+| The lab | 0.1 | Weighing its peers, its delay line, and its record |
+
+| Lead | Why it was not built |
+|---|---|
+| Resuming a session | A handshake already carries its request, and costs 0.23 ms. Peers would have to keep or seal state for devices that seldom meet them twice |
+| Not checking a stored proof again | 0.7 ms for each arc and run. The folder is shared between apps, and would have to be trusted |
+| A spare entry leaves the proof out | A page gets proof and answer in one message, so it would pay a round trip whenever the spare came first. Asking two entries and not three saves half as much, with no new rule |
+
 ## Key agreement
 
 X25519 was 28% of the clients' CPU. The Noise library calls `x/crypto`, which works out the private key's public half anew for every agreement. We also paid for one more agreement in each handshake, only to refuse a key of small order before the library saw it.
