@@ -78,7 +78,12 @@ func foundClub(w *world, d dice) {
 	for _, name := range []string{"ada", "eve"} {
 		sure(0, admin.Grant(ctx, name, members.Grant{Group: c.till, Right: client.RightBuy}))
 	}
-	c.spare = w.Connect(sure(c.phone.Members().Spare(ctx)), sim.HostConfig{})
+	c.spare = w.Connect(client.NextPass(c.phone.File, sim.Scheme, w.NewSeed()), sim.HostConfig{})
+	for _, group := range []string{c.account(), c.till} { // Spare's goroutines would make the seed play differently
+		list := c.listing(c.issued(), c.spare, c.phone)
+		list.Ops[0].Key = client.Record{Kind: txn.RecordPasses, Of: group, Member: addressOf(c.phone)}.Key()
+		sure(c.phone.Go(list).Wait())
+	}
 	fast := pick(d, "the thief's clock", 0, 20*time.Second)
 	c.forged = w.Connect(client.NextPass(c.phone.File, sim.Scheme, w.NewSeed()), sim.HostConfig{ClockOffset: fast})
 }
