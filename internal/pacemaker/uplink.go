@@ -68,6 +68,9 @@ type Uplink struct {
 	trial           *trial
 	// nextBurst numbers the bursts, so that an old trial's echoes count for nothing.
 	nextBurst uint32
+	// pledgedTo is the cohort whose heavy load it last agreed to take, which stands until pledgedUntil.
+	pledgedTo    wire.Hash
+	pledgedUntil time.Duration
 }
 
 // trial is a measurement under way.
@@ -161,6 +164,20 @@ func (u *Uplink) SendBulk(to host.Addr, m wire.Message) {
 	u.Host.SendBulk(to, m)
 }
 
+func (u *Uplink) local() bool { return u.Line != nil && u.Line.Pace() >= host.LocalRate }
+
+// pledge reports whether a voter that has room may say so. On a local network all arcs become busy together, and ask
+// the same voters. So those agree to one heavy load at a time, until it would have shown.
+func (u *Uplink) pledge(ask *wire.RoomAsk) bool {
+	if ask.Load <= leastUplink || !u.local() {
+		return true
+	}
+	if u.Elapsed() >= u.pledgedUntil {
+		u.pledgedTo, u.pledgedUntil = ask.Cohort, u.Elapsed()+complaintLife
+	}
+	return u.pledgedTo == ask.Cohort
+}
+
 func (u *Uplink) known() float64 { return u.rate }
 
 // atLeast is the rate, allowing that a probe reads too low beside a jam, or the pieces of a parcel. The load is
@@ -217,7 +234,7 @@ func shareOf(rate, arc, beside float64) float64 {
 
 // measure times the uplink within measureTime, unless that was done lately. It reports whether the rate is known now.
 func (u *Uplink) measure(members *roster.Roster) bool {
-	if u.Line != nil && u.Line.Pace() >= host.LocalRate { // a probe would read only how busy the machines are
+	if u.local() { // a probe would read only how busy the machines are
 		u.rate = host.LocalRate
 		return true
 	}

@@ -66,3 +66,18 @@ func TestRolesOnALocalNetworkDoNotFollowProbes(t *testing.T) {
 	require.Equal(t, -1, l.send(10*time.Second, 15e6))
 	require.Zero(t, l.probes)
 }
+
+func TestAVoterOnALocalNetworkAgreesToOneHeavyArcAtATime(t *testing.T) {
+	l := &line{voter: newVoter(t, 3), bytesPerSecond: cable}
+	l.machine.Uplink.Line = localLine{}
+	agrees := func(cohort byte, load uint64) bool {
+		l.OnRoomAsk(l.ID(0), &wire.RoomAsk{Cohort: wire.Hash{cohort}, Load: load, BytesPerSecond: load, LateMicros: 1000})
+		answers, _ := rostertest.Take[*wire.RoomAnswer](l.Holder)
+		return answers[0].Yes
+	}
+	require.True(t, agrees(1, 30e6))
+	require.False(t, agrees(2, 30e6))
+	require.True(t, agrees(2, 30e3), "a light one")
+	l.Run(5 * time.Second)
+	require.True(t, agrees(2, 30e6))
+}
