@@ -170,9 +170,10 @@ func (w *world) saveExport() {
 
 // leaveUncommitted stops the ring's first half at a certified write, and its second at a certified handoff.
 func (w *world) leaveUncommitted(m *manifest) {
-	isVote := func(e wire.Entry) bool { return e.Step == wire.StepVote } // a finisher's probe would stop the wrong half
+	// A finisher's probe, or a repeated vote of the unresolved transfer, would stop the wrong block or half.
+	isWithdrawal := func(e wire.Entry) bool { return e.Step == wire.StepVote && len(e.Signed.Txns[0].Ops) == 1 }
 	w.stall.change(func() { w.stall.last = map[wire.Hash]*wire.Block{} })
-	w.stall.await(w.t, func(b *wire.Block) bool { return slices.ContainsFunc(b.Entries, isVote) }, func() {
+	w.stall.await(w.t, func(b *wire.Block) bool { return slices.ContainsFunc(b.Entries, isWithdrawal) }, func() {
 		w.loop.Post(func() { w.client.Do(m.Uncommitted.withdrawal(), patience, func(client.Reply, error) {}) })
 	})
 	key := m.Uncommitted.From

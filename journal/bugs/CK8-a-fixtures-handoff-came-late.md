@@ -21,3 +21,6 @@ so 30 s allowed for one stir and not always for that. The product kept its promi
 A block that was certified unseen may still be forgotten, which would fail the test by a timeout.
 
 **Cost.** The limit is twice what it was, so this test no longer notices a handoff that takes 30 to 60 s.
+
+**The cause, found later.** The test failed in 2 runs of 8 on busy cores, though it waited 60 s. A log of every message in a further failure showed why: a vote of the transfer that it had just left unresolved came again, in the second half.
+The test took that block for its write in the first, and stalled both halves, so no handoff could ever be certified. It now stalls only a block with its own write. The product had no part in it.
