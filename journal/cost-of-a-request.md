@@ -129,4 +129,4 @@ We suspected the window of read rounds: each new read searches the late rounds, 
 | 9942cd39 | 109,144, on a host that was short of CPU; 269,402; 288,411 | 534; 341; 246 |
 | With the patch | 245,172; **92,442**; 237,896 | 363; **2,103**; 742 |
 
-So the patch was not taken. Gets can still reach their old rate, but some runs fall into a slow state, with or without it. Its cause is not traced. The median wait stays at 44 ms in that state, so probably only some arcs or clients are in it.
+So the patch was not taken. Gets can still reach their old rate, but some runs fall into a slow state, with or without it. The median wait stays at 44 ms in that state. Its cause was [traced later](beside-etcd.md#the-slow-state): one peer had come to coordinate several arcs.

@@ -25,7 +25,7 @@ var ringcohortProgram = &program{name: "ringcohort", dir: ".", pkg: "./cmd/ringc
 func ringcohortSystem(name string, voters, standbys uint8) *system {
 	return &system{
 		name: name, program: ringcohortProgram,
-		inFlight: []int{256, 1024, 4096, 16384}, procs: []int{2, 1, 4}, modes: []string{""},
+		inFlight: []int{256, 1024, 2048, 4096, 8192, 16384}, procs: []int{2, 1, 4}, modes: []string{""},
 		start: func(ctx context.Context, b *bench, c *cluster, _ setup) (store, error) {
 			app, err := startRing(b, c, wire.Settings{Voters: voters, Standbys: standbys, ArcPeers: wire.NarrowSettings.ArcPeers})
 			if err != nil {

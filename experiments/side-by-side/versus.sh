@@ -3,7 +3,7 @@
 #
 #     versus.sh ringcohort etcd
 declare -A in_flight=(
-	[ringcohort.put]=16384 [ringcohort.transfer]=4096 [ringcohort.get]=16384
+	[ringcohort.put]=8192 [ringcohort.transfer]=2048 [ringcohort.get]=16384
 	[etcd.put]=8192 [etcd.transfer]=1024 [etcd.get]=16384
 )
 stolen() { awk 'NR == 1 { print $9 }' /proc/stat; }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -32,6 +33,12 @@ func TestHeavyRoundsSpareTheLatestVoterUntilOneIsLate(t *testing.T) {
 			lead.get(key)
 		}
 	}
+	for range 3 {
+		offer()
+		asked, _ := ask()
+		require.Len(t, asked, len(voters)-1, "over home lines, one spare is too few")
+	}
+	lead.OwnUplink = func() float64 { return host.LocalRate }
 	spared := 0
 	for range 24 {
 		offer()
