@@ -251,5 +251,6 @@ func (e *entry) limitTo(now *entry) {
 			accounts = append(accounts, Account{saved.Currency, min(saved.CreditLimit, held.CreditLimit), min(saved.BudgetBytes, held.BudgetBytes)})
 		}
 	}
+	e.Till = e.Till || now.Till && now.Address == e.Address
 	e.Pass, e.Role, e.Reserved, e.Grants, e.Accounts = now.Pass, now.Role, now.Reserved, grants, accounts
 }

@@ -210,3 +210,16 @@ func TestATillOutlastsNewPricesAndSecretsAndClosesOnlyWithoutBuyers(t *testing.T
 	c.openTill(1, "eve")
 	c.must(c.eve.Do(shop.take(1), shop.pay(2)))
 }
+
+func TestATillThatARestoreLacksCanBeOpenedAgain(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	shop := c.openTill(1)
+	_, err := c.admin.Restore(t.Context(), "shop", &members.Backup{}, true)
+	require.NoError(t, err)
+	for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit, txn.RecordHistory} { // as the import does
+		require.NoError(t, onRecords(c.owner, nil, client.Op{Kind: client.OpDelete, Key: client.Record{Kind: kind, Of: string(shop)}.Key()}))
+	}
+	require.Equal(t, shop, c.openTill(1, "ada"))
+	c.must(c.ada.Do(shop.take(1), shop.pay(2)))
+}
