@@ -172,6 +172,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Version 0.1 under storms, thrash and cuts](runs-of-version-0.1.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Where a peer's and a client's CPU goes](cost-of-a-request.md)
+- [A peer's cost, again](cost-of-a-peer.md)
 - [Beside etcd: a slow state, and cheaper steps](beside-etcd.md)
 - [Every change, by release](changes-by-release.md)
 - [Busy arcs: who leads them, and who sends their blocks](busy-arcs.md)

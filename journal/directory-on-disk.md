@@ -23,6 +23,8 @@ A running client never goes back to an earlier cohort. Keeping that rule between
 
 ## Filling it
 
+This has [since been removed](cost-of-a-peer.md#what-grows-with-the-ring).
+
 A holder looks up 16 missing arcs every 30 s, which takes two hours for 4,096. With bridges a miss costs only one lookup, so nothing waits for the fill.
 Its larger gain was unplanned: a peer that has every arc's addresses ends a [first contact's](first-contacts.md) search in one hop.
 

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""fold.py RING.pids gives each of the peers' samples in perf.data to the first kind of work that its stack matches."""
+import collections
+import re
+import subprocess
+import sys
+
+KINDS = {
+    'collecting': r'gcBgMark|gcAssist|bgsweep|bgscav',
+    "checks: a proposal's certificate": r'Verify.*Observe.*(onProposal|consider)',
+    "checks: a chain's certificate": r'Verify.*takeChain',
+    'checks: ballots': r'Verify.*Ballots',
+    'checks: others': r'edwards\.Verify',
+    'signing': r'edwardsSigner',
+    'packets: system calls': r'quietSocket\)',
+    'the lab': r'wan\.\(\*(delay|polled|packetConn)|nap\.Sleep|pauseLog',
+    'connections': r'crypto/tls|transport\.\(\*connection|quietConn',
+    'sleeping and waking': r'kernelTimer|nap\.New|runtime\.(mcall|schedule|sysmon)',
+    'syncs': r'store\.\(\*Store\)\.sync|logfs',
+    'the store': r'store\.|pebble',
+    'encoding and hashing': r'/wire\.',
+    'running blocks and reads': r'/txn\.|/reads\.',
+    'packets: sending': r'Endpoint\)\.(poll|Send)',
+    'upkeep': r'/overlay\.|/placement\.',
+    'agreement and routing': r'/blocksync\.|/replica\.|/node\.',
+    'packets: receiving': r'socket\)\.(open|readAll)',
+    'the rest': r'',
+}
+with open(sys.argv[1]) as file:
+    peers = file.read().split()
+script = subprocess.run('perf script -F pid,ip,sym --no-inline'.split(), capture_output=True, text=True, check=True).stdout
+counts = collections.Counter()
+for sample in script.split('\n\n'):
+    pid, _, stack = ' '.join(sample.split()).partition(' ')
+    if pid in peers:
+        counts[next(kind for kind, pattern in KINDS.items() if re.search(pattern, stack))] += 1
+for kind, count in counts.most_common():
+    print(f'{count / 20 / len(peers):5.2f} ms/s {100 * count / counts.total():4.1f}% {kind}')
