@@ -30,6 +30,19 @@ A strike needs no budget or quota, and passes the shared mark of refusals, since
 - Holders of the roster see which blinded groups a member is in.
 - A spare's card has a second signature, which is checked once.
 
+`BenchmarkAThousandMembers` was run once on seed 71, before statements, officers and tills (68f048a2) and after. Each cell is p50 / p99, in ms.
+
+| | Before | After |
+|---|---|---|
+| To a known payee | 660 / 797 | 660 / 776 |
+| To a new one | 1,015 / 1,211 | 1,011 / 1,182 |
+| A client's first request | 1,038 / 1,372 | 1,041 / 1,418 |
+| A removal, s | 5.5 | 6.1 |
+
+So payments cost what they did. But both are well above [the first figures](members.md#fewer-round-trips-for-a-payment), when a new payee took 559 / 669. That was not traced. The likely cause is the sign of life that now comes before a transfer.
+
+The three features took the page's download from 2.45 MB to 2.505, past its limit. Leaving out the messages that only peers use saved 30 kB.
+
 ## Checks
 
 `models/passes.pml` refutes six weaker rules. The searching liar's game `club` has a thief and an officer send lists while coordinators replay and withhold, and finds the harm when either of two rules is taken out.
