@@ -30,8 +30,8 @@ const (
 	maxRate = 12.5e6
 	// ampleRate is more than any line but fibre has.
 	ampleRate = 5e6
-	// A rate is measured again after rateLife, which doubles up to maxRateLife while the measures agree. It then falls to no less than rateKept of itself unless the link's
-	// pacer has slowed too: other traffic only ever makes it look slower.
+	// A rate is measured again after rateLife, which doubles up to maxRateLife while the measures agree. It then falls to no less
+	// than rateKept of itself unless the link's pacer has slowed too: other traffic only ever makes it look slower.
 	rateLife    = time.Minute
 	maxRateLife = 16 * rateLife
 	rateKept    = 0.75
@@ -61,8 +61,8 @@ type Uplink struct {
 	last      wire.Message
 	lastBytes int
 
-	// rate is in bytes a second, or 0 if it has never been measured.
-	rate float64
+	// rate is in bytes a second, or 0 if it has never been measured. best is the most that it has been, since stalls make it read low.
+	rate, best float64
 	// nextTrial is when it may be measured again, and life how long the last measure was given.
 	nextTrial, life time.Duration
 	trial           *trial
@@ -148,7 +148,7 @@ func (u *Uplink) Pace() float64 {
 // checkRate drops a measure that the link's pacer has refuted. If a queue met only the bare bursts, any line reads as fibre.
 func (u *Uplink) checkRate() {
 	if u.Line != nil && !u.Line.LacksUDP() && u.rate > 2*u.Line.Hope() {
-		u.rate = u.Line.Hope()
+		u.rate, u.life, u.nextTrial = u.Line.Hope(), 0, min(u.nextTrial, u.Elapsed()+rateLife)
 	}
 }
 
@@ -281,7 +281,7 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 				u.life = min(max(2*u.life, rateLife), maxRateLife)
 			}
 			u.nextTrial = max(u.nextTrial, u.Elapsed()+u.life)
-			u.rate = max(rate, kept)
+			u.rate, u.best = max(rate, kept), max(u.best, rate)
 		}
 	})
 	return u.rate > 0
