@@ -240,7 +240,7 @@ func (c *collector) hopeless() bool {
 		return true
 	}
 	now, before := changedArcs(c.now), changedArcs(c.before)
-	return now >= restlessArcs || c.spare() <= 0 && (min(now, before) >= 2 || max(now, before) > 2)
+	return now >= restlessArcs || c.spare() <= 0 && (before >= 2 && now >= 1 || max(now, before) > 2)
 }
 
 // spare is what is left of the time that may go on waiting for a lull.
