@@ -41,6 +41,14 @@ Its entries are asked about each arc some seven times as often as the target's w
 | A read goes to two of them, unpadded, and an entry keeps to one holder | 524; 905 | 641 | 82; 51 |
 
 A lookup was padded to eight packets, so that its proof need not wait for the address to be proved. A read's answer takes two round trips more than that proof, so it needs no padding. A write that joins such a lookup waits one more.
+Two entries cost more than three in a stale file. With 30% of its peers gone, 9% of first reads would wait 600 ms for a third, against 3%, by arithmetic.
+
+Where no app crowds its peers, the waits are as they were. These are the storm's p99s at `--load 0.25`, one run each, and the later build has other changes of the same day.
+
+| | Seed | All writes | First writes | Reads |
+|---|---|---|---|---|
+| `scenarios/tail-arcs.json`, before and after | 16 | 777; 772 | 899; 900 | 467; 468 |
+| `experiments/first-contacts/liars.json`, after | 17 | 798 | 985 | 469 |
 
 ## Transfers
 
