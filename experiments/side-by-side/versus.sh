@@ -3,8 +3,8 @@
 #
 #     versus.sh ringcohort etcd
 declare -A in_flight=(
-	[ringcohort.put]=8192 [ringcohort.transfer]=2048 [ringcohort.get]=16384
-	[etcd.put]=8192 [etcd.transfer]=1024 [etcd.get]=16384
+	[ringcohort.put]=8192 [ringcohort.transfer]=1024 [ringcohort.get]=16384
+	[etcd.put]=4096 [etcd.transfer]=1024 [etcd.get]=16384
 )
 stolen() { awk 'NR == 1 { print $9 }' /proc/stat; }
 for work in put transfer get; do
