@@ -79,7 +79,7 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 		{"no read at or past an epoch's end", read, "len(b.record.Next) > 0", alwaysFalse, "TestNoReadIsSignedAtOrPastTheEndOfTheEpoch"},
 		{"unapplied blocks are a chain", read, "b.record.Parent != last", alwaysFalse, "TestAReadAccountsForEveryCertifiedBlock"},
 		{"they reach the highest certificate", read, "last == end", alwaysTrue, "TestAReadAccountsForEveryCertifiedBlock"},
-		{"an answer names its query", read, "answers[i].Query != queries[i].Hash()", alwaysFalse, "TestAReadSignsTheAnswerToItsOwnQuery"},
+		{"an answer names its query", read, "answers[i].Query = queries[i].Hash()", skipped, "TestAReadSignsTheAnswerToItsOwnQuery"},
 		{"every answer has a query", read, "len(answers) != len(queries)", alwaysFalse, "TestAReadSignsTheAnswerToItsOwnQuery"},
 		{"a read names its block", read, "vote.Block = basis.hash", skipped, "TestAReadNamesItsBlock"},
 		{"a read syncs that block's certificate", read, "basis.round.After(v.synced)", alwaysFalse, "TestAReadOfAnUncommittedBlockWaitsForItsCertificateToBeSynced"},

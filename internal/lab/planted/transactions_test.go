@@ -157,7 +157,7 @@ func TestLineagesNeedEveryRule(t *testing.T) {
 		{"enough voters signed", "lineage/quorum.go", "count < need", alwaysFalse, "TestRepeatedOrMisattributedSignaturesAreRefused"},
 		{"the signatures are true", "lineage/quorum.go", "!t.Verify(claims...)", alwaysFalse, "TestRepeatedOrMisattributedSignaturesAreRefused"},
 		{"the proof names its cohort", "lineage/quorum.go", "named != c.ID", alwaysFalse, "TestVotersSignForOneCohortAtATime"},
-		{"a peer has one seat", "lineage/cohort.go", "seen[member.ID] = true", skipped, "TestRepeatedOrMisattributedSignaturesAreRefused"},
+		{"a peer has one seat", "lineage/cohort.go", "indexOf(members[:i], members[i].ID) >= 0", alwaysFalse, "TestRepeatedOrMisattributedSignaturesAreRefused"},
 		{"a path begins at an anchor", "lineage/learn.go", "anchored(d.trust, id, cohort.Arc.Start)", alwaysTrue, "TestInventedCohortsAreRefused"},
 		{"each link is signed", "lineage/learn.go", "if err := cohort.checkEnd(t, link); err != nil {\n\t\t\treturn err\n\t\t}", skipped, "TestALinkNeedsItsCertificate"},
 		{"each link is vouched for", "lineage/learn.go", "!vouches(&links[i-1], link, goal.Epoch+stretchEpochs)", alwaysFalse, "TestInventedCohortsAreRefused"},
