@@ -7,3 +7,5 @@
    One machine has neither the tunnels' cost nor other tenants. 16 hosts will do: with fewer, one slow host would hold over a tenth of every cohort.
 2. That run broke `serves` after the cut, on hosts that the healing filled. With fewer dials in a cut, quicker relief of a starved coordinator and cheaper first contacts, does the same ring keep every promise?
    The simulator's cores cannot show the tunnels or the hosts' scheduler, which is what starved the coordinator.
+3. It did. What grows with the ring: the entries' table, lookups, the largest app's links, and the hot keys at the rate that a quarter load gives them among 40,000? Does `target-280s` keep every promise on 10,240 peers in 256 arcs?
+   That needs 64 hosts, which are 50 to 65% busy at 160 peers each.
