@@ -245,6 +245,28 @@ func TestATransferThatIsTakenBackTooLateCommitsWithItsResults(t *testing.T) {
 	require.Zero(t, w.intents())
 }
 
+// The first answer ends the retraction while the other arc's is on its way, which is a yes without results too.
+func TestATransferThatBothArcsHoldFirmCommitsWithAllItsResults(t *testing.T) {
+	w, _, x, y := bank(t)
+	near, far := w.arcs[0], w.arcs[1]
+	before, healed := w.balance(y), false
+	var vote wire.Entry
+	d := w.cutAfter(far, func(entry wire.Entry) bool {
+		if t := entry.Signed.Txns[0]; isVote(entry) {
+			vote = entry
+		} else if hasWord(entry) && !healed { // finishers get there first
+			firm := near.Commit(txn.Unsigned(wire.StepProbe, t, txn.Evidence(&far.Commit(vote)[0])))
+			far.Commit(txn.Unsigned(wire.StepProbe, t, txn.Evidence(&firm[0])))
+			far.out, healed = false, true
+		}
+		return isVote(entry) && !healed
+	})
+	outcome := w.await(d, wire.ID{2}, timeout, append(transfer(x, y, 30), get(x), get(y))...)
+	require.Equal(t, Committed, outcome.Code)
+	require.EqualValues(t, 1, outcome.Txn.Attempt)
+	require.Equal(t, []int64{970, before + 30}, []int64{outcome.Results[2].Number, outcome.Results[3].Number})
+}
+
 func TestNoWordIsGivenToABusyArcThatHasJustGoneOut(t *testing.T) {
 	w, d, x, busy := bank(t)
 	w.makeBusy(busy)
