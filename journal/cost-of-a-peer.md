@@ -1,7 +1,7 @@
 # A peer's cost, again
 
 The goals were 22 ms of CPU a second, 90 packets and 60 kB/s on the target, and 1.5 ms/s when idle. [The target](target-with-carriers.md) took 42, 154 and 108 on 64 arcs, with its hot keys.
-**We removed the largest cost that grows with the ring, and a twentieth of the packets. The cost of a beat hardly moved.** [The first profile](cost-of-a-request.md) was flat, and so is this one.
+**We removed the largest cost that grows with the ring, but the cost of a beat did not move.** [The first profile](cost-of-a-request.md) was flat, and so is this one.
 
 The tools are in [experiments/cost](../experiments/cost/README.md). Real runs have 80 peers in two arcs, on five cores of a Xeon VM that other work shared. Two equal builds side by side differed by 4%, so smaller gains cannot be seen in them.
 
@@ -12,7 +12,8 @@ The tools are in [experiments/cost](../experiments/cost/README.md). Real runs ha
 | The whole load, simulated: 68f048a2, for 30 s; now, for 75 s | | 89; 83 | 73; 67 |
 | Idle, with the lab's wrappers: no arc; a voter | 1.3; 2.4 | | |
 
-The first row is one run, and includes cheaper first contacts and a cheaper lab. On 16 packed hosts at a quarter of the load, a peer went from 20 ms/s and 72 packets to 19.8 and 66.
+Figures for a7379fd3 and for "now", here and below, include [fewer acknowledgements](#acknowledgements), which were then taken out again. They were 2 to 4 packets a second.
+The first row is one run, and also includes cheaper first contacts and a cheaper lab. On 16 packed hosts at a quarter of the load, a peer went from 20 ms/s and 72 packets to 19.8 and 66.
 
 ## What grows with the ring
 
@@ -35,10 +36,10 @@ At 1,024 arcs the table took about 0.6 MB of a public peer's memory in the simul
 
 ## Acknowledgements
 
-One packet in six was a bare acknowledgement, and the most common was a coordinator's, for a ballot. A ballot's may now wait 100 ms, so the next round takes it.
-[An earlier try](fewer-sleeps.md#what-holds-the-rest) slowed the resending of lost ballots. But a lost ballot takes the proposal's acknowledgement with it, so the proposal comes again, and that now sends the ballot at once.
+One packet in six was a bare acknowledgement, and the most common was a coordinator's, for a ballot. We let a ballot's wait 100 ms, so that the next round took it. **That was taken out again,** and is kept as `unhurried-ballots.patch`.
+[An earlier try](fewer-sleeps.md#what-holds-the-rest) slowed the resending of lost ballots. But a lost ballot takes the proposal's acknowledgement with it, so the proposal comes again, and that sent the ballot at once.
 
-| | Before | Now |
+| | Without | With |
 |---|---|---|
 | Bare acknowledgements of ballots, simulated at a quarter of the load | 3.5 a second | 0.4 |
 | Real packets, on seeds 31 to 33 | 47, 46, 46 | 45, 44, 44 |
@@ -46,8 +47,10 @@ One packet in six was a bare acknowledgement, and the most common was a coordina
 | A round trip that loses a packet, 85th percentile | 240 ms | 240, or 316 without the repeated proposal's hint |
 | A voter sees its coordinator's crash after | 370 ms | 440 |
 | Write p99 in `target-storm`'s report, simulated, seeds 11 to 13 | 834, 869, 884 | 843, 886, 863 |
+| A copy from holders of 0.8 Mbit/s and a few faster, in two cases on 24 seeds: the slowest | 34 s; 89 | 567; 127 |
 
 So it saves packets, which cost a host's tunnel about as much as its peers, and no CPU that we could measure. With that scenario's hot keys it saves none.
+The copy of 567 s was [CP9](bugs/CP9-a-copy-stays-with-slow-holders.md), which needs no such change. But those copies were a few seconds slower on most other seeds too, and the gain was too small to trace that.
 Ballots that are never acknowledged would save no more, and a voter would lose its quickest sign of a crash.
 
 ## The lab woke a peer twice for each packet

@@ -8,9 +8,7 @@ import (
 const (
 	// ackDelay lets a vote or a reply take the acknowledgement along.
 	ackDelay = 25 * time.Millisecond
-	// A ballot's can wait for the next round, so much longer. If a ballot is lost, so is the proposal's acknowledgement, which tells sooner.
-	unhurriedDelay = 75 * time.Millisecond
-	ackEvery       = 8
+	ackEvery = 8
 	// ackRepeats is how many acknowledgements name each packet, since they can be lost too.
 	ackRepeats = 3
 )
@@ -76,14 +74,11 @@ func (a *arrivals) loss() float64 {
 	return float64(int(min(a.highest, 64))-bits.OnesCount64(a.seen[0])) / 64
 }
 
-func (a *arrivals) owe(p *Packet, now time.Duration) {
-	switch a.unacked++; {
-	case p.Ping || p.Challenge != 0 || p.Stage == Hello || a.unacked >= ackEvery:
+func (a *arrivals) owe(now time.Duration, atOnce bool) {
+	a.unacked++
+	a.ackAt = min(a.ackAt, now+ackDelay)
+	if atOnce || a.unacked >= ackEvery {
 		a.ackAt = now
-	case p.Ack.Unhurried:
-		a.ackAt = min(a.ackAt, now+ackDelay+unhurriedDelay)
-	default:
-		a.ackAt = min(a.ackAt, now+ackDelay)
 	}
 }
 

@@ -18,8 +18,6 @@ const (
 type flight struct {
 	number uint64
 	sentAt time.Duration
-	// grace is how much longer than usual its acknowledgement may be held.
-	grace  time.Duration
 	bytes  int
 	pieces []piece
 	// settled is set once it has arrived or is lost, and paced if it waited for its path's pacer.
@@ -39,8 +37,6 @@ type flights struct {
 	rtt host.Pace
 	// timeouts counts those since the last answer.
 	timeouts int
-	// askedAgain is set if the other end has repeated a message since its last new one, and so has missed an acknowledgement.
-	askedAgain bool
 }
 
 func (f *flights) empty() bool { return len(f.all) == 0 }
@@ -68,8 +64,6 @@ func (f *flights) lostAt(s *session) time.Duration {
 		wait = min(wait, f.rtt.Mean+max(2*f.rtt.Deviation, f.rtt.Mean/8))
 	case len(f.all) > 2*ackEvery:
 		wait *= 2 // later packets will tell sooner, and a growing queue must not look like loss
-	case !f.askedAgain:
-		wait += oldest.grace
 	}
 	return oldest.sentAt + max(wait, min(wait<<min(max(f.timeouts-1, 0), 8), maxTimeout))
 }
@@ -122,9 +116,7 @@ func (e *Endpoint) takeAck(s *session, ack *Ack, at, now time.Duration) {
 
 // time learns from the flight that an acknowledgement names. One answer after a long pause says little of the next.
 func (e *Endpoint) time(s *session, f *flight, ack *Ack, at, now time.Duration) {
-	took := now - f.sentAt
-	took -= min(time.Duration(ack.Held)*time.Microsecond, f.grace, took*3/4)
-	s.flights.rtt.Measure(min(took, max(maxTimeout, 2*s.flights.rtt.Mean)))
+	s.flights.rtt.Measure(min(now-f.sentAt, max(maxTimeout, 2*s.flights.rtt.Mean)))
 	e.observe(s, f, s.delay.queue(f.sentAt, at, ack), now)
 }
 

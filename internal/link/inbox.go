@@ -70,7 +70,7 @@ func (a *assembly) lacks(group int) (shards int) {
 func (e *Endpoint) takeShards(s *session, shards []Shard, now time.Duration) (whole []Delivery) {
 	before := s.inbox.bytes
 	for i := range shards {
-		s.used, s.flights.askedAgain = now, s.inbox.delivered.Contains(shards[i].Message) && shards[i].Index < shards[i].Count
+		s.used = now
 		if d, ok := s.inbox.add(&shards[i]); ok {
 			whole = append(whole, d)
 		}

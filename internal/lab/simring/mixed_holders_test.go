@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Liars can play either part: the slow holders, or the one that is quick only at first.
@@ -50,4 +52,36 @@ func TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow(t *testing.T) {
 		t.Log(name, w.Elapsed()-began)
 		assert.Less(t, w.Elapsed()-began, 100*time.Second, name)
 	}
+}
+
+func TestACopyUsesFastHoldersThatHeardOfItLate(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "CP9", "the copy stayed with the slow holders") {
+		return
+	}
+	peers := slices.Repeat([]simring.PeerConfig{{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1e5}}}, 19)
+	const fast = 6
+	for i := range fast {
+		peers[i].Link.UpBytesPerSecond = 6e6
+	}
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Settings: unsplit, DeclaredBytes: 100e6})
+	require.NoError(t, err)
+	w := &honestRing{Ring: r}
+	w.Run(3 * time.Second)
+	p := w.admit(simring.PeerConfig{Link: sim.Link{RTT: 80 * time.Millisecond}}, func(at ring.Position) bool { return ring.Arc{}.Centre().Distance(at) > 1<<63-1<<56 })
+	fetching, late := false, true
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, asks := m.(*wire.CopyAsk)
+		_, fetches := m.(*wire.CopyFetch)
+		fetching = fetching || fetches
+		return !late || !asks || to.Index() >= fast
+	})
+	p.Restart()
+	require.True(t, w.Await(time.Hour, func() bool { return fetching }))
+	began := w.Elapsed()
+	require.NoError(t, w.NewApp("shop").Put("k", "the fast holders pass the copy's height"))
+	w.Run(time.Second)
+	late = false
+	require.True(t, w.Await(time.Hour, func() bool { return !p.Holding(0).Copying }))
+	require.Less(t, w.Elapsed()-began, time.Minute, "the copy stayed with the slow holders")
 }
