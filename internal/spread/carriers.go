@@ -50,11 +50,18 @@ func sendTime(bytes int, rate float64) time.Duration {
 
 func (c *carriers) firstGuess() float64 { return min(firstRate, c.Line.Pace()) }
 
-// direct has the seats that are sent whole proposals, or as many of them as there is time for.
+// direct has the seats that are sent whole proposals, or as many of them as there is time for. Those that signed the last
+// certificate come first: the arc needs them, and a liar that only asks must not take their places.
 func (c *carriers) direct(most int) (seats uint64) {
-	for i := range c.seats {
-		if c.Host.Elapsed() < c.seats[i].directUntil && bits.OnesCount64(seats) < most {
-			seats |= 1 << i
+	var signers uint64
+	if high := c.Voter.High(); high != nil {
+		signers = high.Quorum.Signers
+	}
+	for _, among := range [...]uint64{signers, ^signers} {
+		for i := range c.seats {
+			if among&(1<<i) != 0 && c.Host.Elapsed() < c.seats[i].directUntil && bits.OnesCount64(seats) < most {
+				seats |= 1 << i
+			}
 		}
 	}
 	return seats
