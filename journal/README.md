@@ -10,6 +10,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Choosing and replacing a coordinator](pacemaker.md)
 - [Making the coordinator's role settle](grudges.md)
 - [A coordinator on a busy machine](relief.md)
+- [A starved coordinator takes its own pulse](pulse.md)
 - [Several blocks in flight](blocks-in-flight.md)
 - [Certified blocks that nobody can fetch](lost-blocks.md)
 - [What a receipt and a read sign](receipts-and-reads.md)
@@ -20,6 +21,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Busy hosts](busy-hosts.md)
 - [Slow is not dead](slow-is-not-dead.md)
 - [The overlay's share of a cut](healing.md)
+- [The burst after a cut](burst-after-a-cut.md)
 - [The blows that a ring must bear](blows.md)
 
 ## Transactions and reads
