@@ -75,6 +75,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Knowing that a backup is whole](whole-backups.md)
 - [Restoring accounts](restoring-accounts.md)
 - [Holding room for a restore](holding-room.md)
+- [Backups of any size](backups-at-size.md)
 - [Checking an app file that has no checksum](checking-old-app-files.md)
 - [Making exports and imports fast](backup-speed.md)
 - [Exporting part of an app](partial-exports.md)

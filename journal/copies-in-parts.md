@@ -21,4 +21,14 @@ These are [four real voters](../experiments/real-data/README.md) on three cores 
 | `away` for a minute | 35 s, at 2.3 GB; a voter read 3.4 GB | 2.3 s, at 2.9 GB; a voter read 21 MB, and the coordinator 231 with its compactions |
 
 The last row is owed to keeping more blocks, a sixteenth of the arc's size. A peer that has missed more than those still reads all of its own heads, and so do the voters that vouch.
-We have not timed a copy of 4 GB against its line.
+
+These are one run each of an arc of 680 MB, with all four voters on two cores. We have not timed 4 GB, for want of disk.
+
+| Trial | Result | Goal |
+|---|---|---|
+| `line 100mbit` | 57.1 s, which is 1.05 times what the line needs | 1.3 times |
+| `away` for a minute | 2.2 s; no other voter read over 18 MB | 5 s, and 100 MB |
+| `slow`: the first bytes | 37 MB by 5 s, and no live request failed | 10 s |
+| Written for each byte loaded | 7.0 | 8 |
+
+During `line` the median live write took 420 ms, and the slowest 1 s. Every packet of the ring stood in that one queue of up to 70 ms, which the copy kept full. A home's line would delay only its own peer, but we have not measured that.

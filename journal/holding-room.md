@@ -25,13 +25,16 @@ With a level, deletes and writes need no accounting: the room that is held is th
 | What an import drew counted as overdraft, which would have stopped its later overwrites | Only growth past the level counts |
 | Two `--overwrite`s of different groups would stop each other | Only `--replace` takes a reservation over. `--overwrite` adds to it |
 
+Our first form let a run that had lost its reservation take it again, which [lost saved writes](bugs/TQ3-an-overtaken-import-came-back.md).
+
 The import asks first for room to remember its writes too, and settles for what its keys need. With only that, one of many small keys in a full arc waits for ids to lapse, as it does near its quota.
 
 ## Costs, and what remains
 
-- A restore that grows an arc by over 4 MiB waits 30 s, and twice that if its first ask is refused. An ask that is too large makes the arc full for everyone for up to about 20 s.
+- A restore that grows an arc by over 4 MiB, or has over about 16,000 keys there, waits 30 s, and twice that if its first ask is refused. An ask that is too large makes the arc full for everyone for up to about 20 s.
 - Each block reads one more record, which is nearly always absent.
 - The file must fit the holders that the ring has now. A file that fits only once arcs have split and spread must first go in by a plain import.
 - An app whose file needs over twice its share and 4 MiB more in one arc, and which has no free quota to borrow, is refused. Version 0.5 deleted first, and hoped.
 - The app's own writes draw on the level too. A coordinator that lies can hide that the arc is full, as it can from any write.
+- A stopped run's reservation stays for its day if the rerun is a plain import, or an `--overwrite` that has nothing left to drop. The app has by then drawn nearly all of it.
 - An `--overwrite` that ends first gives back the room of any that joined it.
