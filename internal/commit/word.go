@@ -95,7 +95,8 @@ func (a *attempt) takeBack() bool {
 // and other calls would time out behind them in turn. So would a word whose answer nobody carried to the other arcs.
 func (a *attempt) abandon() {
 	sent := a.sent || slices.ContainsFunc(a.silent(), func(p courier.Progress) bool { return p.Sent })
-	if a.abandoned = a.retraction != nil || sent && a.takeBack(); a.abandoned || a.vouched != 0 || !txn.Writes(&a.signed.Txns[0]) {
+	readLocks := !txn.Writes(&a.signed.Txns[0]) && len(a.positions) > 1 // a read of one place locks nothing, and its receipt may be large
+	if a.abandoned = a.retraction != nil || sent && a.takeBack(); a.abandoned || a.vouched != 0 || readLocks {
 		a.windDown()
 	} else {
 		a.stop()

@@ -1,6 +1,7 @@
 package simring_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -44,11 +44,11 @@ func TestAnswersThatNobodyWaitsForAreTakenBack(t *testing.T) {
 
 func TestUnwantedAnswersAreTakenBackOnEverySeed(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J61", "bytes sent from 5 s after the last call ended") {
-		return
-	}
 	for seed := range uint64(16) {
-		requireTakenBack(t, seed+2)
+		t.Run(fmt.Sprint(seed+2), func(t *testing.T) {
+			t.Parallel()
+			requireTakenBack(t, seed+2)
+		})
 	}
 }
 
