@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -37,39 +38,53 @@ func TestLyingOrDeadCarriersOnlyDelayAnArcBriefly(t *testing.T) {
 	for _, behaviour := range []string{"honest", "swallow", "dawdle", "tamper", "starve", "dead"} {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, simring.Config{
-				World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
-			})
-			var carriers []*simring.Peer
-			w.Filter(func(_, to *sim.Host, m wire.Message) bool {
-				if shard, ok := m.(*wire.Shard); ok && shard.Carry && !slices.Contains(carriers, w.Peer(to.ID())) {
-					carriers = append(carriers, w.Peer(to.ID()))
-				}
-				return true
-			})
-			w.round()
-			term := w.Arc(0).Term
-			w.importFor(6 * time.Second)
-			require.GreaterOrEqual(t, len(carriers), faults)
-			switch bad := carriers[:faults]; behaviour {
-			case "honest":
-			case "dead":
-				w.After(time.Second, func() {
-					for _, p := range bad {
-						p.PowerOff()
-					}
-				})
-			default:
-				w.corrupt(behaviour, bad)
-			}
-			first, later := w.importFor(8*time.Second), w.importFor(4*time.Second)
-			t.Logf("%d carriers; slowest %v; later median %v, slowest %v", len(carriers), first[len(first)-1], later[len(later)/2], later[len(later)-1])
-			require.Less(t, first[len(first)-1], 2*time.Second)
-			require.Less(t, later[len(later)/2], 2*briskWrite)
-			require.Equal(t, term, w.Arc(0).Term, "the coordinator took the blame")
-			w.expectNobodyFramed()
+			importBesideCarriers(t, 1, behaviour)
 		})
 	}
+}
+
+func TestStarvingCarriersNeverKeepAnArcSlow(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "SY2", "is not less than") { // any change of timing moves it to other seeds
+		return
+	}
+	for _, seed := range []uint64{11, 22} {
+		importBesideCarriers(t, seed, "starve")
+	}
+}
+
+func importBesideCarriers(t *testing.T, seed uint64, behaviour string) {
+	w := newWorld(t, simring.Config{
+		World: sim.Config{Seed: seed, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
+	})
+	var carriers []*simring.Peer
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if shard, ok := m.(*wire.Shard); ok && shard.Carry && !slices.Contains(carriers, w.Peer(to.ID())) {
+			carriers = append(carriers, w.Peer(to.ID()))
+		}
+		return true
+	})
+	w.round()
+	term := w.Arc(0).Term
+	w.importFor(6 * time.Second)
+	require.GreaterOrEqual(t, len(carriers), faults)
+	switch bad := carriers[:faults]; behaviour {
+	case "honest":
+	case "dead":
+		w.After(time.Second, func() {
+			for _, p := range bad {
+				p.PowerOff()
+			}
+		})
+	default:
+		w.corrupt(behaviour, bad)
+	}
+	first, later := w.importFor(8*time.Second), w.importFor(4*time.Second)
+	t.Logf("%d carriers; slowest %v; later median %v, slowest %v", len(carriers), first[len(first)-1], later[len(later)/2], later[len(later)-1])
+	require.Less(t, first[len(first)-1], 2*time.Second)
+	require.Less(t, later[len(later)/2], 2*briskWrite)
+	require.Equal(t, term, w.Arc(0).Term, "the coordinator took the blame")
+	w.expectNobodyFramed()
 }
 
 func TestReplayedProposalsKeepNoDeadCoordinatorInItsRole(t *testing.T) {
