@@ -22,6 +22,14 @@ Seeds 201 and 202 have free CPU, and 203 has `--cores 10`. Nothing was tuned on 
 
 The storms and the liars left no write unanswered, and the pauses caused no copy. Both kinds of cut broke `serves` on seeds 201 and 203. On 201 that was the hottest account, whose transfers also needed an arc that was out.
 
+Later, with [the changes for cuts](burst-after-a-cut.md), on seeds 221 and 222, and 223 with `--cores 10`. No promise was broken, and the goals are still missed.
+
+| Blow | Goal | 221 | 222 | 223 |
+|---|---|---|---|---|
+| The cut: servable requests answered; the last failure, s | 99.5%; 5 | 100%; 1.5 | **99.2%**; 4.5 | **98.4%; 5.3** |
+| Three cuts: the worst of each | 99.5%; 5 | 99.99%; 2.7 | **99.2%**; 3.3 | **97.9%; 7.3** |
+| Pauses: ordinary writes; hot ones | 99.9% | **99.89%; 98.0%** | **99.0%; 98.3%** | not run |
+
 ## The storm up to which the minute holds
 
 An arc settles in time while it has a standby for each lost voter, so unless it loses 14 of its 32 holders. By arithmetic, for a ring whose arcs all have their standbys:

@@ -19,7 +19,7 @@ One simulated arc of 19 voters with 83 writes a second, on three seeds:
 | Stalled 70% of the time, in stalls of 40 ms: the role moved after, s | 9.2, 7.1, 11.7 | 3.3, 1.7, 1.7 |
 | Half of the time, in stalls of 100 ms | 6.3, 0.6, 1.6 | 3.0, 0.6, 1.6 |
 
-Over a second of the 3 s goes to voters that time their uplinks for the first time. A pass holds the slowest write for 280 to 320 ms. A handoff was not timed.
+Over a second of the 3 s goes to voters that time their uplinks for the first time. A pass or a handoff holds the slowest write for 280 to 320 ms.
 
 ## What it costs
 
