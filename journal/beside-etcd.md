@@ -15,7 +15,7 @@ Rates are from 32-core EPYC VMs that ran nothing else, by [the usual method](../
 
 † On other VMs of the same kind, and 68f048a2's gets on one that was short of CPU. The rest took turns on one. etcd's transfers have 1,024 in flight, and its puts 4,096. With the 8,192 that we used to give it, it refused up to a tenth of them and made 22,835 and 24,740, which flattered us.
 
-On the VM of etcd's transfers, puts held 38,811 a second for 90 s, and transfers 8,936 for 45 s. No run lasted ten minutes.
+On the VM of etcd's transfers, puts held 38,811 a second for 90 s, and transfers 8,936 for 45 s. On another, puts made 31,143 over 240 s, with a p99 of 697 ms and no failure. So **the rate falls as ids pile up,** perhaps by a third, though neither etcd nor a short run was measured beside that one. No run lasted ten minutes.
 
 ## The slow state
 
