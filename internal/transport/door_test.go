@@ -61,8 +61,8 @@ func eachWay(t *testing.T, test func(t *testing.T, w *world, door *end, page Con
 
 func (w *world) door(newDoor func(DoorFrame) Door) *end {
 	config := w.peerConfig()
-	config.Network, config.NewDoor = Internet, newDoor
-	return w.start(config)
+	config.NewDoor = newDoor
+	return w.online(config)
 }
 
 func TestAPageIsAClientAtThePeersOwnPorts(t *testing.T) {
