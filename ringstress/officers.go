@@ -17,6 +17,21 @@ import (
 
 func init() {
 	workloads["officers"] = func(t *trial) func(context.Context) { return newSociety(t).run }
+	scenarios["society"] = func(flags *flag.FlagSet) func() bool {
+		length := flags.Duration("for", 2*time.Minute, "")
+		return func() bool {
+			t := &trial{ring: newRing("society", shape{peers: 4, cohort: 4, arcPeers: 2})}
+			defer t.close()
+			ctx, cancel := context.WithTimeout(context.Background(), *length)
+			defer cancel()
+			newSociety(t).run(ctx)
+			v := verdicts{}
+			for _, f := range t.e.Facts {
+				v.check(f.Promise, f.Holds, "%s", f.What)
+			}
+			return v.print()
+		}
+	}
 	scenarios["spares"] = func(flags *flag.FlagSet) func() bool {
 		control := flags.Bool("control", false, "leave out the failed tries, the race and the restore")
 		return func() bool {
