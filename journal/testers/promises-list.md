@@ -123,7 +123,7 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 
 | # | Promise | Source |
 |---|---|---|
-| P92 | Voters hold a member to its right in each group (`read`, `post` or `write`); anything else is `denied` and changes nothing. | apps/members |
+| P92† | Voters hold a member to its right in each group (`read`, `post`, `buy` or `write`); anything else is `denied` and changes nothing. | apps/members |
 | P93 | A member with `post` can change or remove only what it wrote, and each value and item has its true writer as `author`. | apps/members |
 | P94 | Past the budget of a grant or account, 10 MB by default, a member's writes are `full`. | apps/members |
 | P95 | A currency's balances always sum to 0, unless the owner alters them or an import is unfinished. | apps/members |
@@ -323,6 +323,18 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P241 | A queued write applies exactly once, in order and however late, or becomes a clash, whichever of its processes is killed. | apps/local |
 | P242 | A queued put, delete, replace, expire or persist clashes if its key has changed since the copy showed it. | apps/local |
 | P243 | A removed member's copy gets nothing new, and a copy's file shows no name or value. | apps/local |
+| P244 | Both entries of a payment have one id and one time, whatever its payer signs, and a backup keeps them. | apps/members |
+| P245 | A statement has every payment that is dated in its period, and its balances add up, or else it says `trimmed`. A period is final 6 minutes after it ends. | apps/members |
+| P246 | A report sums to 0 at any cut-off, under load, unless a history has been trimmed or an account closed since. | apps/members |
+| P247 | An account's watch misses no payment after its cursor, and is as prompt as a key's. | apps/members |
+| P248 | With the owner away, a newcomer joins by an officer's link. No officer keeps a pass of hers, spends her money or raises a right, and no device or export opens such a link. | apps/members |
+| P249 | Once `take-over` returns, every junior pass is denied in every group, through later grants and restores. No junior can shut a senior out, or hold it up. | apps/members |
+| P250 | A suspended member is denied until the owner resets it. A reset or removal ends all spares, and the end of an office voids the unused links. | apps/members |
+| P251 | A till gains its price for each new key and each unit that is drawn, or nothing happens. A buyer changes only its own keys, and cannot read the takings. | apps/members |
+| P252 | `import --replace` ends `full` only if it has changed nothing, however the holders fill meanwhile, and so does its rerun within a day. | apps/backups |
+| P253 | Once a `--replace` has checked its file, any other that had got so far stops for good. | apps/backups |
+| P254 | A reservation takes none of a running app's quota, and only a writer of the whole app can make one. | design/transactions |
+| P255 | Disks that go back twice, with no reboot, never start one recovered cohort twice. | stewards/recovery |
 
 ## Withdrawn
 
