@@ -222,6 +222,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A second look at tests that were changed](review-of-changed-tests.md)
 - [The tests and checks that were made weaker](weakened-checks.md)
 - [Trials of the fixes since version 0.4](trials-of-the-fixes.md)
+- [Tests that failed by chance, and the old bugs' scripts on this code](failing-by-chance.md)
 - [Testers on real peers](testing-on-real-peers.md)
 - [Testers of version 0.4 and its fixes](testers/README.md)
 - [Five suspicions of the testers](five-suspicions.md)

@@ -9,13 +9,19 @@ CI failed once in a test that runs in real time, and nobody had run the old bugs
 | The failed test's steps in the simulator, with random gaps, on 600 seeds | 80 s of CPU | [SY1](bugs/SY1-one-guide-could-vouch-for-nobody.md), in the product: 82 seeds. In real time it showed in 2 runs of 32 |
 | Rings of 4 to 7 through four everyday faults each, on 4,000 seeds | 7 minutes of CPU | nothing. A new client's write took at most 5 s, and the seats 35 s. `TestSmallRingsGetOverEverydayFaults` keeps it |
 | Reading the tests that compare times | | nothing: the tight ones run on a fake clock |
-| Each real test in a process of its own, in random order, again and again | RUNS | FOUND |
+| Each real test in a process of its own, in random order, again and again | about 3,800 runs | the three below |
+
+| Test | Failed | Cause | Now |
+|---|---|---|---|
+| `TestSave` | 3 of 56 | [it stalled the wrong half](bugs/CK8-a-fixtures-handoff-came-late.md) | 60 of 60 pass |
+| `TestARevocationNeedsAnswersOnlyFromTheArcsThatCouldSeatThePeer` | its one run under the race detector | 256 made-up arcs share one loop and 3 s of patience | CI gives it free cores |
+| The page's "two tabs edit offline" | 1 of 8 | its set-up needs a tab to die between a write and its answer, and one pass over the steps did that only 0 to 2 times | it makes up to six passes |
 
 Most real tests wait far more than they compute, so a dozen copies can share three cores. Their limit is the disk, at 450 MB a ring.
 
 ## The old bugs' scripts
 
-The 112 scripts that showed bugs in version 0.4 ran once, on 1671ac6c. Version 0.5 passed 107. **None shows a regression.**
+The 112 scripts that showed bugs in version 0.4 ran once, on 1671ac6c, which lacks reservations, officers, tills and the changes to links that came with them. Version 0.5 passed 107. **None shows a regression.**
 
 | Scripts | Result |
 |---|---|
@@ -36,7 +42,8 @@ A removed member's name was refused, and a page's retry loop froze nothing, thre
 | Trial | Result |
 |---|---|
 | `helpers`, `uplinks`, `restores`, `copiedhomes` | passed, unchanged |
-| `trips` | a first read took 4.1 round trips, where 3 are promised. An entry waited by the pace of its own rare lookups, which had been eight times quicker. TRIPS |
-| `newuplinks` | every write was saved, with a p99 of 176 ms, but the role did not reach the one fast uplink in two minutes. NEWUP |
+| `rejoin`, `halted`, `former`, `witness`, `tworecoveries`, `overtaken`, `missedrecovery` | passed, after the fix of [CR20](bugs/CR20-a-generation-starts-twice.md) |
+| `trips` | a first read took 4.1 round trips, where 3 are promised. An entry waited by the pace of its own rare lookups, which had been eight times quicker. It passes now that an entry goes by its own fetches |
+| `newuplinks` | every write was saved, with a p99 of 176 ms, but the role did not reach the one fast uplink in two minutes. It passed on later code, and the failure was not traced |
 
 The other trials were not run, for want of cores.

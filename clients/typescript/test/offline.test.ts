@@ -61,7 +61,7 @@ test("two tabs edit offline and are killed at each step, and every edit lands on
     await page.evaluate(async ([device, options]) => Reflect.set(globalThis, "db", await ringcohort.open(device, options)), [ring.device, patient] as const);
     return page;
   };
-  const groups = Array.from({ length: steps }, (_, step) => `step${step}`);
+  const groups: string[] = [];
   const edits: { group: string; name: string; key: string; id: number }[] = [];
   const editIn = async (page: Page, group: string, key: string) => {
     const given = { group, key, name: `edit ${edits.length}` };
@@ -70,18 +70,26 @@ test("two tabs edit offline and are killed at each step, and every edit lands on
 
   // Each group is left as a tab that died at one step would leave it.
   const diary = async (group: string) => (await other.items(`{${group}}diary`, { limit: 1000 })).items?.map((item) => item.value) ?? [];
-  for (const [step, group] of groups.entries()) {
-    const page = await tab(true, step);
-    await editIn(page, group, "mine");
-    await page.evaluate((group) => Promise.race([life.ended, copies[group]?.sync().catch(() => undefined)]), group);
-    await page.close();
-  }
+  const killAtEachStep = async () => {
+    for (let step = 0; step < steps; step++) {
+      const [page, group] = [await tab(true, step), `group${groups.length}`];
+      groups.push(group);
+      await editIn(page, group, "mine");
+      await page.evaluate((group) => Promise.race([life.ended, copies[group]?.sync().catch(() => undefined)]), group);
+      await page.close();
+    }
+  };
 
-  const tabs = [await tab(false), await tab(false)];
+  // Tabs differ in how many steps come before the answer, so one pass can miss that step.
+  const tabs: Page[] = [];
   let appliedUnheard = 0;
-  for (const group of groups) {
-    const { waiting } = await (tabs[0] as Page).evaluate(async (group) => (copies[group] = await db.local(group)).status(), group);
-    appliedUnheard += Number(waiting === 1 && (await diary(group)).length === 1);
+  for (let pass = 0; pass < 6 && appliedUnheard === 0; pass++) {
+    await killAtEachStep();
+    while (tabs.length < 2) tabs.push(await tab(false));
+    for (const group of groups.slice(-steps)) {
+      const { waiting } = await (tabs[0] as Page).evaluate(async (group) => (copies[group] = await db.local(group)).status(), group);
+      appliedUnheard += Number(waiting === 1 && (await diary(group)).length === 1);
+    }
   }
   assert.ok(appliedUnheard > 0, "no tab died between a write and its answer");
   const rounds = 4;
