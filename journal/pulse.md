@@ -38,7 +38,8 @@ With every peer in pauses of 300 ms for a quarter of the time, 160 peers answere
 
 In 3 minutes on 2,560 packed peers, 141 of 231 changes of term were for a better uplink. Of those, 28 went from fibre to cable and 48 to an equal line. Another 56 went from cable to fibre, at about a tenth of the cable's rate.
 The likely cause is that a host's stalls make its uplink read low, and jam it on waking. So a line that is under half of its best reading is now left only by a punctual machine, and, but for a jam, only for another.
-**That gain is not measured.** Neither the simulator nor stopped processes on one machine misread their lines.
+**No gain has been shown.** Neither the simulator nor stopped processes on one machine misread their lines. On 10,240 real peers such moves were 154 without the rule, and 181 with it on hosts that stalled three times as much.
+There the pulse also moved 249 roles in 3 minutes, many from fibre to slower lines, and after the cut some coordinators stayed while 80% stalled. Probably no heir was punctual enough.
 
 An uplink is also timed less often while its measures agree, and not by a voter that is too late to be chosen. The contests stay, since a wide arc's coordinator sends more than a 10 Mbit/s line carries even with carriers.
 
