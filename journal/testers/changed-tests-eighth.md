@@ -1,6 +1,6 @@
 # Review of changed tests, an eighth time
 
-This covers the tests, liars, checkers and models that were changed or deleted from 68f048a2 to 0bc7b6ee. The reviewer wrote none of them. Verdicts come from reading, unless marked "ran".
+This covers the tests, liars, checkers and models that were changed or deleted from 68f048a2 to 4f996bd8. The reviewer wrote none of them. Verdicts come from reading, unless marked "ran".
 Edits that are not listed are mechanical or stricter. No scenario and no existing model changed.
 
 ## Weaker without a good reason
@@ -47,6 +47,8 @@ No test that passed was marked. Two new ones are:
 | Planted removals | Two follow their rules' new lines, and others are new |
 | `TestTablesThatAwaitDeletionCauseNoCompaction` | It has its first workload back, beside the second |
 | `TestSave`'s stall | It waits for its own write, and not for any vote |
+| Tabs that are killed at each step | It makes up to six passes to get a tab that dies before its answer, and judges the edits of them all |
+| The tests of doors | Their door draws another port if the first is taken for UDP |
 | `TestAnInvitationLapsesOrIsWithdrawn` | It counts one more record, since each member has a grant in the roster |
 
 ## The lab's runs are not what they were
