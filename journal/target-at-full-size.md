@@ -9,3 +9,5 @@
    The simulator's cores cannot show the tunnels or the hosts' scheduler, which is what starved the coordinator.
 3. It did. What grows with the ring: the entries' table, lookups, the largest app's links, and the hot keys at the rate that a quarter load gives them among 40,000? Does `target-280s` keep every promise on 10,240 peers in 256 arcs?
    That needs 64 hosts, which are 50 to 65% busy at 160 peers each.
+4. The storm was answered whole, but the hot account's arc broke `serves` after the cut. Its role had gone from a fibre line to a cable one on a false reading, which is now forbidden. Does the same ring keep every promise, on a new seed?
+   The false readings could not be made on one machine, and 16 hosts do not have the hot keys' weight. No larger ring is tried before this one.
