@@ -11,3 +11,5 @@
    That needs 64 hosts, which are 50 to 65% busy at 160 peers each.
 4. The storm was answered whole, but the hot account's arc broke `serves` after the cut. Its role had gone from a fibre line to a cable one on a false reading, which is now forbidden. Does the same ring keep every promise, on a new seed?
    The false readings could not be made on one machine, and 16 hosts do not have the hot keys' weight. No larger ring is tried before this one.
+5. It did worse, on slower hosts, which the healing took to 84% busy. Is it full hosts that break `serves`, or the ring's size? If the former, the same build and load keep every promise on hosts that stay under 70%.
+   That takes 96 hosts. 40,000 peers are tried only if this passes.
