@@ -18,6 +18,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
+| [BP1](BP1-gets-of-expired-keys-crawled.md) | gets of many keys that had just expired crawled | fixed | `TestGetsOfOverdueKeysCostNoScansAndMakeChoresYield` |
 | [BT1](BT1-a-burst-jams-an-idle-arc.md) | a burst of a few hundred writes jammed an idle arc | fixed | `TestANewClientsBurstDoesNotJamAnIdleArc` |
 | [BT2](BT2-a-stalled-coordinator-finds-no-heir.md) | a stalled coordinator of a wide arc found no heir | fixed | `TestAStalledCoordinatorPassesItsRoleToAnEqualLine` |
 | [BT3](BT3-one-pause-costs-an-arc-its-fast-line.md) | one pause kept a hot arc from its fast line for five minutes | fixed | `TestOnePauseDoesNotKeepAnArcFromItsOnlyFastLine` |
@@ -44,6 +45,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CP1](CP1-small-writes-fill-a-deep-buffer.md) | many small writes fill a slow home's uplink queue | **open** | `TestManySmallWritesKeepTheHomesQueueShort` |
 | [CP2](CP2-slow-newcomers-lag-after-a-burst.md) | newcomers on slow lines take minutes to catch up with a burst | **open** | `TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes` |
 | [CP3](CP3-the-last-standbys-refill-no-faster.md) | an arc that has run out of standbys refills no faster than any other | **open** | `TestAnArcThatHasLostEveryStandbySoonHasOneAgain` |
+| [CP9](CP9-a-copy-stays-with-slow-holders.md) | a copy stays with the slow holders that heard of it in time | **open** | `TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed |  |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
@@ -78,7 +80,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR17](CR17-members-with-no-path-waited-for-good.md) | two members with no path to each other waited for good after a reboot | fixed | `TestVotersWithNoPathToEachOtherServeAfterAPowerCut` |
 | [CR18](CR18-a-stage-counted-as-growth.md) | a voter that missed many overwrites never caught up, though its disk had the room | fixed | `TestAReplacementOfTheWholeRingMayBeStagedInTheWorkingRoom` |
 | [CR19](CR19-disks-go-back-behind-the-anchor.md) | an arc whose disks all go back behind its anchor cannot be recovered | **open** | `TestAnArcWhoseHomesGoBackBehindItsAnchorIsRecovered` |
-| [CR20](CR20-a-generation-starts-twice.md) | disks that go back again after a recovery can start its generation twice | **open** | `TestAnotherDraftDoesNotStartAGenerationAgain` |
+| [CR20](CR20-a-generation-starts-twice.md) | disks that go back again after a recovery can start its generation twice | fixed | `TestAnotherDraftDoesNotStartAGenerationAgain` |
 | [CR21](CR21-moved-hid-a-reboot.md) | `--moved` at the first start on this release hid a reboot | fixed | `TestAcceptingACopyNeitherHidesNorFeignsAReboot` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
@@ -140,7 +142,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FI1](FI1-loans-records-pile-up.md) | loans' records piled up | fixed | `TestLoansRecordsDoNotPileUp` |
-| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore can run out of room after it has removed accounts or keys | **open** | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
+| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore can run out of room after it has removed accounts or keys | fixed | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
 | [FI3](FI3-a-stale-cohort-kept-no-id.md) | a client that ran through the upgrade sent an invented id that was not kept | fixed | `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept` |
 | [FI4](FI4-a-members-call-outlived-full.md) | in an app with members, a held-up call applied after its resend was told `full` | fixed | `TestACallsWaitForItsGroupsSecretsCountsTowardsItsAge` |
 | [FI5](FI5-a-restore-passed-a-lowered-quota.md) | a restore took a file that was just over a lowered quota | fixed | `TestAFileJustOverALoweredQuotaReplacesNothing` |
@@ -166,20 +168,20 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FO1](FO1-a-restart-during-a-recovery-kept-the-wait.md) | a restart between a recovery's signatures left the recovered arc waiting for another | fixed | `TestSurvivorsWithOldDisksMayRestartWhileTheStewardsSign` |
 | [FO2](FO2-a-stage-that-filled-the-disk-stays.md) | a stage that filled the disk is not given up when the arc shrinks | **open** | `TestAVoterWhoseStageFilledItsDiskVotesAgainOnceTheDataHasShrunk` |
 | [FO3](FO3-dead-standbys-hold-the-rules-back.md) | dead standbys hold an upgraded arc's rules back | **open** | `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` |
-| [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
-| [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
+| [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed |  |
+| [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed |  |
 | [FP3](FP3-a-late-answer-fails-the-next-write.md) | just after a late answer, a write under an app's own id fails in a healthy ring | fixed | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
-| [FP4](FP4-two-restores-share-one-room.md) | of two restores at once in a full arc, the later can remove the accounts for good | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
-| [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | **open** | `TestAnImportsPaddingLeavesARunningAppItsQuota` |
+| [FP4](FP4-two-restores-share-one-room.md) | of two restores at once in a full arc, the later can remove the accounts for good | fixed | `TestRestoresAmongFullHolders` |
+| [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | fixed | `TestAnImportLeavesARunningAppItsQuota` |
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | fixed | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
 | [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
-| [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
-| [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed | `TestARestoreThatStopsLateInANewListResumes` |
+| [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed |  |
+| [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed |  |
 | [FS1](FS1-an-outage-after-a-late-answer.md) | after a late answer and an outage, a write under an app's own id fails in a healthy ring | fixed | `TestANamedWriteIsServedAfterALateAnswerAndAnOutage` |
 | [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md) | one write of a group's own key made a sorted page fetch every changed value | fixed | `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` |
 | [FS3](FS3-a-split-during-a-late-answer.md) | if an arc split while its answer was late, a write to its upper half failed | fixed | `TestANamedWriteIsServedInEachPartOfAnArcThatSplitWhileItsAnswerWasLate` |
-| [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | **open** | `TestARestoreThatStopsAmongTheAccountsResumes` |
+| [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | fixed | `TestRestoresAmongFullHolders` |
 | [FU1](FU1-a-listener-holds-the-port-to-open.md) | a peer's own control listener can hold the port that it must open | **open** | `TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort` |
 | [FU2](FU2-a-scrub-keeps-deleted-values.md) | a deleted value can outlast a purge that begins during a scrub | **open** | `TestAPurgeErasesWhatWasDeletedBeforeASnapshotOpened` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
@@ -202,6 +204,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
+| [HE1](HE1-a-read-lost-its-age.md) | a read across busy arcs lost its age when it turned to locks | fixed | `TestNoReadSeesPartOfATransaction` |
+| [HE2](HE2-a-first-read-of-busy-arcs-is-slow.md) | a first read of two busy arcs takes most of its time | **open** | `TestAFirstReadOfTwoBusyArcsLeavesMostOfItsTime` |
 | [HO1](HO1-swinging-budget.md) | a swinging budget copied an arc again at every swing | fixed | `TestASwingingBudgetDoesNotBringBackAnArcThatWasShedAlone` |
 | [HO2](HO2-a-voter-that-is-back.md) | a voter that had copied again counted as absent, for up to as long again | fixed | `TestAVoterThatHasCopiedAgainIsSoonHeard` |
 | [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
@@ -246,7 +250,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J50](J50-rare-failures-in-sweeps.md) | rare failures in sweeps | **open** | `TestANewcomerAmidMuchChurnGetsItsVote` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
-| [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | **open** | `TestAnswersThatNobodyWaitsForAreTakenBack` |
+| [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | fixed | `TestAnswersThatNobodyWaitsForAreTakenBack` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | **open** | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -276,7 +280,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [KN9](KN9-mistyped-file-overwrote-a-key.md) | a mistyped file overwrote a sound key while another arc was out (also J8) | fixed | `TestAnEmptyAppsVerdictLetsNoMistypedFileOverwriteAKeyWhileAnArcIsOut` |
 | [KN10](KN10-sound-counter-left-the-export.md) | a sound counter dropped out of exports | fixed | `TestAFileThatIsLostLaterHidesNoNameThatItCouldRead` |
-| [KN11](KN11-an-overtaken-revocation-misses-arcs.md) | a revoked key goes on writing in arcs that heard of a raised threshold first | **open** | `TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation` |
+| [KN11](KN11-an-overtaken-revocation-misses-arcs.md) | a revoked key goes on writing in arcs that heard of a raised threshold first | **open** | `TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored could recover an arc twice, which lost one side's writes | fixed | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat (also FD1) | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
@@ -298,6 +302,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
 | [LK3](LK3-the-door-amplified.md) | a door sent an unproved address three times what it got | fixed | `TestADoorSendsAnUnprovedAddressLessThanItGot` |
 | [LK4](LK4-decoding-ran-a-peer-out-of-memory.md) | one app ran a 1 GB peer out of memory | fixed | `TestMessagesThatSwellAreDecodedOnlyAsThereIsRoom` |
+| [LN1](LN1-one-peer-took-every-role.md) | on one network, one peer took every arc's role | fixed | `TestAPeerIsLocalOnlyWhileAllThatItSendsToAreNear` |
 | [LO1](LO1-reads-wait-for-the-word.md) | reads wait for the payer's word | **open** | `TestAWarmAccountsReadersWaitOnlyAsLongAsItsArcsNeed` |
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [M9](M9-a-client-spun-after-a-suspension.md) | a client on iOS would spin after its app was suspended | fixed | `TestAClientWhoseSocketIsTakenBackNeitherSpinsNorStops` |
@@ -341,6 +346,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N17](N17-finished-answers.md) | finished answers were kept behind an unfinished one | fixed | `TestAnswersThatHaveArrivedAreNotKept` |
 | [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | **open** | `TestTwoCardsCannotSlowAPeersUplink` |
+| [NE1](NE1-the-labs-pages-took-a-round-trip-more.md) | the lab's real pages took a round trip more than real ones | fixed | `TestAWrappedPeerStillAnswersLookupsInAHandshake` |
+| [NE2](NE2-an-entry-gave-up-on-a-far-arc.md) | an entry among near peers gave up on a far arc | fixed | `TestAnEntryAmongNearPeersWaitsForAFarArc` |
 | [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
 | [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
 | [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3, FC5) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
@@ -380,6 +387,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
 | [PC8](PC8-wrong-clock-spent-an-invitation.md) | a wrong clock made `join` call a fresh invitation used | fixed | `TestAnInvitationLastsByTheRingsTime` |
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestFalseHintsCannotPutAnHonestClockOutOfBounds` |
+| [PY1](PY1-a-probes-yes-was-taken-for-a-vote.md) | a transaction could commit with one arc's results empty | fixed | `TestManySeedsKeepEveryPromise` |
 | [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
 | [PC12](PC12-the-owner-resent-a-members-id.md) | the owner's resend of a member's payment paid twice | fixed | `TestNoOtherFileResendsAnIDThatAMemberDrew` |
@@ -800,6 +808,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
 | [ST8](ST8-growth-past-a-lowered-quota.md) | an app that is over a lowered quota goes on growing | **open** | `TestAnAppThatIsOverALoweredQuotaGrowsInNoArc` |
 | [ST9](ST9-another-first-day-wiped-the-month.md) | another `--month-starts` wiped the month's count | fixed | `TestAnotherFirstDayDoesNotWipeTheMonth` |
+| [SY1](SY1-one-guide-could-vouch-for-nobody.md) | after a loss, a ring with one public peer took in no newcomer that cannot be dialled | fixed | `TestHomesThatNobodyCanDialServeThroughARelay` |
+| [SY2](SY2-starving-carriers-keep-an-arc-slow.md) | carriers that starve a few voters can keep an arc slow | **open** | `TestLyingOrDeadCarriersOnlyDelayAnArcBriefly` |
+| [SY3](SY3-a-standby-caught-up-late.md) | after a flood, a standby began to catch up late | fixed | `TestOverloadIsRefusedEarlyAndEndsWithItsCause` |
 | [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
 | [ST11](ST11-revocation-not-everywhere.md) | `revoke` exited 0 while some arcs still obeyed the key (also KN11) | fixed | `TestARevocationSucceedsOnlyOnceEveryArcHasIt` |
 | [ST12](ST12-old-council-returns.md) | a leftover file repeated a finished change of council | fixed | `TestALeftoverFileRepeatsNoChangeOfCouncil` |
@@ -830,6 +841,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [TE6](TE6-an-answered-write-was-resent-before-the-close-was-read.md) | an answered write of a pipeline was resent before the close was read | fixed | `TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite` |
 | [TP1](TP1-a-delete-after-an-add.md) | a queued delete erased what another device had added | fixed | `TestADeleteAfterTheCopysOwnAddsClashesOnlyIfAnotherHasAddedToo` |
 | [TP2](TP2-a-read-went-on-after-its-retraction.md) | a read that had been taken back could still succeed | fixed | `TestAReadThatWasTakenBackIsOfOneInstant` |
+| [TQ1](TQ1-an-import-forgot-a-trim.md) | after an import, a statement did not say that its history had been trimmed | fixed, with a limit | `TestOfficersAndSparesFromTheCommandLineSurviveRestores` |
+| [TQ2](TQ2-an-accounts-watch-had-no-hints.md) | a watch on an account heard of a payment up to 20 s late | fixed | `TestAPayeeHearsOfAPaymentAtOnce` |
+| [TQ3](TQ3-an-overtaken-import-came-back.md) | an import that had been taken over came back, and undid the later one | fixed | `TestAnImportThatWasTakenOverNeverComesBack` |
+| [TQ4](TQ4-a-spare-brought-a-struck-pass-back.md) | making a spare brought back a pass that had just been shut out | fixed | `TestASpareThatRacesATakeOverBringsNoPassBack` |
+| [TQ5](TQ5-a-restore-left-an-officer-her-links.md) | an officer whose office a restore had ended could still use her invitations | fixed | `TestARestoreThatEndsAnOfficeVoidsHerInvitations` |
+| [TQ6](TQ6-failed-spares-filled-the-list.md) | each spare that failed used up one of a member's 8 places | fixed | `TestSparesThatAGroupRefusesUseUpNoPlaces` |
 | [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
 | [TW1](TW1-a-resend-that-the-gateway-cannot-see.md) | a Redis resend that the gateway cannot see | **open** | `TestAResendThroughAnotherGatewayIsNotApplied` |
 | [TW2](TW2-a-newcomer-took-a-removed-members-account.md) | a newcomer took a removed member's account (`same-name`) | fixed | `TestMembersAndAccounts` |
