@@ -13,3 +13,5 @@
    The false readings could not be made on one machine, and 16 hosts do not have the hot keys' weight. No larger ring is tried before this one.
 5. It did worse, on slower hosts, which the healing took to 84% busy. Is it full hosts that break `serves`, or the ring's size? If the former, the same build and load keep every promise on hosts that stay under 70%.
    That takes 96 hosts. 40,000 peers are tried only if this passes.
+6. `serves` and `settles` held there. So: how does the main job run on 40,000 peers in 1,024 arcs? Does anything that 256 arcs did not show appear in the start, the storm or the cut?
+   It needs 250 hosts, which must be packed as in runs 3 and 4, so we expect the healing to fill them. The whole of `target.json` would take over 500 core-hours and 469 are left, so it is `target-280s`.
