@@ -92,3 +92,16 @@ Half of a ring's peers had the change, and we compared the CPU of those that did
 Signing a value's stored digest would not help here, since only values of over 512 bytes have one.
 
 What is left for puts is a change of format: request ids in a structure of their own that is dropped by the minute, which we put at a sixth, and a block's hash made from its transactions' hashes, at 2%. Neither was built.
+
+## Before and after, in turn
+
+`experiments/side-by-side/versus.sh ringcohort etcd` on one 32-core VM, three times each. Cells are requests a second and the p99 in ms. Each commit has its own requests in flight, so the writes' changes mix code with load.
+
+| | 68f048a2 | etcd beside it | 60e35bc0 | etcd beside it |
+|---|---|---|---|---|
+| Puts | 18,529 / 4,313; 32,313 / 1,517; 31,970 / 1,673 | 24,350; 26,583; 30,653 | 37,829 / 461; 44,556 / 433; 41,919 / 395 | 22,378; 25,227; 28,125 |
+| Transfers | 4,496 / 3,617; 5,807 / 1,800; 6,942 / 2,370 | 3,189; 3,691; 3,887 | 5,496 / 447; 6,907 / 377; 8,538 / 301 | 3,018; 3,545; 4,075 |
+| Gets | 117,029 / 2,038; 262,128 / 324; 290,044 / 124 | 129,838; 135,840; 137,304 | 269,184 / 127; 263,724 / 140; 359,225 / 96 | 106,381; 109,825; 137,939 |
+
+The ratios of medians went from 1.20, 1.57 and 1.93 to 1.66, 1.95 and 2.45. The later commit's first two runs lost about 40 s of CPU each to other tenants, etcd's gets among them. Only the puts' median lies outside the earlier range.
+etcd's median put rate was 5% lower with 4,096 in flight, where none failed, than with 8,192, where over a thousand did.
