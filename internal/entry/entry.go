@@ -180,7 +180,7 @@ func (e *Entry) holders(at ring.Position) (hints []wire.Hint) {
 			}
 		}
 		hints = lineage.First(hints, coordinator)
-	} else if known, s := e.sightAt(at); s != nil {
+	} else if known, s := e.sightAt(at, max(sightLife, e.gossip.lag())); s != nil { // the table may be as stale
 		hints = slices.DeleteFunc(slices.Clone(s.holders), func(h wire.Hint) bool { return !known.MayCoordinate(h.ID) })
 	} else if hints = e.gossip.table.holders(at); hints == nil {
 		hints = e.Directory.Holders(at)
@@ -192,11 +192,11 @@ func (e *Entry) holders(at ring.Position) (hints []wire.Hint) {
 	return hints
 }
 
-// sightAt gives the newest cohort that is known at a position, and a sight of it. Either may be nil.
-func (e *Entry) sightAt(at ring.Position) (*lineage.Proved, *sight) {
+// sightAt gives the newest cohort that is known at a position, and a sight of it that is younger than life. Either may be nil.
+func (e *Entry) sightAt(at ring.Position, life time.Duration) (*lineage.Proved, *sight) {
 	cohort := e.Directory.At(at)
 	if cohort != nil {
-		if s, ok := e.sights.Get(cohort.ID); ok && e.Host.Elapsed()-s.heardAt < sightLife {
+		if s, ok := e.sights.Get(cohort.ID); ok && e.Host.Elapsed()-s.heardAt < life {
 			return cohort, s
 		}
 	}

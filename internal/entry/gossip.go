@@ -10,8 +10,11 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Each entry asks a few of its fingers in turn for the posts that they have taken since it last asked, and gives them its own.
-// That can be slow, since a holder corrects a stale post within the round trip that an entry spends on it anyway.
+// Each entry asks a few of its fingers in turn which posts they have taken since it last asked, fetches those that it lacks,
+// and gives them its own. That can be slow, since a holder corrects a stale post within the round trip that an entry spends on it anyway.
+//
+// Every post reaches every entry. So a poster holds a change back for a time that grows with the ring, which keeps the whole
+// ring's posts to about a dozen a second however its arcs change. Whatever others post, an entry fetches only a page in a turn.
 
 const (
 	partners = 3
@@ -19,7 +22,9 @@ const (
 	askGap    = 5 * time.Second
 	fillGap   = time.Second
 	fillTurns = 30
-	pagePosts = 64
+	pagePosts = 128
+	// A change waits for lagPerArc times the number of arcs.
+	lagPerArc = 250 * time.Millisecond
 	// maxMisses is how many questions a partner may leave unanswered.
 	maxMisses = 2
 	// maxPages is more than any true table has.
@@ -29,16 +34,20 @@ const (
 type partner struct {
 	wire.Hint
 	mark uint64
-	// misses counts the questions since its last answer, and pages the answers in this turn.
-	misses, pages int
+	// wanted are the signers of posts before that mark which have yet to come.
+	wanted []ring.Position
+	// misses counts the questions since its last answer. pages and posts are what it has sent in this turn.
+	misses, pages, posts int
 	// given is the last of this peer's own posts that it has answered, and offered the last that it was sent.
 	given, offered *wire.SignedPost
 }
 
 type gossip struct {
 	*Config
-	table    table
-	own      *wire.SignedPost
+	table table
+	own   *wire.SignedPost
+	// trueAt is when own, or the lack of one, was last true.
+	trueAt   time.Duration
 	partners [partners]partner
 	turn     int
 }
@@ -53,11 +62,11 @@ func (g *gossip) start(config *Config) {
 
 func (g *gossip) tick() {
 	if !g.Peer.Open() {
-		g.table.rows, g.own, g.partners = nil, nil, [partners]partner{}
+		g.table.rows, g.own, g.partners, g.turn = nil, nil, [partners]partner{}, 0
 		g.Host.After(6*askGap, g.tick)
 		return
 	}
-	if g.turn++; g.turn < fillTurns {
+	if g.turn++; g.filling() {
 		g.Host.After(fillGap, g.tick)
 	} else {
 		g.Host.After(askGap, g.tick)
@@ -68,9 +77,10 @@ func (g *gossip) tick() {
 	if p.Addr == "" || p.misses >= maxMisses {
 		*p = partner{Hint: g.drawPartner()}
 	}
-	if p.pages = 0; p.Addr != "" {
+	if p.Addr != "" && (p.misses == 0 || p.pages == 0) { // or its last turn is still going on
 		g.ask(p)
 	}
+	p.pages, p.posts = 0, 0
 }
 
 func (g *gossip) drawPartner() wire.Hint {
@@ -88,39 +98,46 @@ func (g *gossip) post() {
 	if own := g.Directory.At(g.position); own != nil {
 		g.table.depth = own.Arc.Depth
 	}
+	nearest := false
 	g.Peer.EachServed(func(cohort *lineage.Cohort, coordinator wire.Key) {
-		if len(post.Leads) < maxLeads && g.postsFor(cohort) {
+		if nearer := g.nearerIn(cohort); nearer < posters && cohort.Seat(g.Card.Key) >= 0 && len(post.Leads) < maxLeads {
+			nearest = nearest || nearer == 0
 			post.Leads = append(post.Leads, wire.Lead{Arc: cohort.Arc, Coordinator: g.hintFor(coordinator)})
 		}
 	})
-	if g.own == nil && post.Leads == nil {
-		return
-	}
+	last := &wire.Post{}
 	if g.own != nil {
-		last := &g.own.Post
-		same := last.Addr == post.Addr && slices.Equal(last.Leads, post.Leads)
-		within := func(gap time.Duration) bool { return last.Made <= post.Made && post.Made < last.Made.Add(gap) } // its clock may go back
-		if within(postGap) || same && (post.Leads == nil || within(renewEvery)) {
-			return
-		}
+		last = &g.own.Post
 	}
-	g.own = &wire.SignedPost{Post: post, Signature: g.Signer.Sign(g.Trust.Digest(purposePost, &post))}
-	g.table.take(g.own, post.Made)
+	now, same := g.Host.Elapsed(), slices.Equal(last.Leads, post.Leads) && (post.Leads == nil || last.Addr == post.Addr)
+	if same {
+		g.trueAt = now
+	}
+	within := func(gap time.Duration) bool { return last.Made <= post.Made && post.Made < last.Made.Add(gap) } // its clock may go back
+	urgent := last.Leads == nil && (nearest || g.filling())                                                    // the tables may name no live voter of its arc
+	due := !same && (urgent || now-g.trueAt >= g.lag()) || last.Leads != nil && !within(renewEvery)
+	if due && !within(postGap) {
+		g.own, g.trueAt = &wire.SignedPost{Post: post, Signature: g.Signer.Sign(g.Trust.Digest(purposePost, &post))}, now
+		g.table.take(g.own, post.Made)
+	}
 }
 
-// postsFor reports whether this peer is among the live public voters that are nearest the arc's centre.
-func (g *gossip) postsFor(cohort *lineage.Cohort) bool {
-	nearer := 0
+func (g *gossip) lag() time.Duration { return lagPerArc << min(g.table.depth, maxCellDepth) }
+
+func (g *gossip) filling() bool { return g.turn < fillTurns }
+
+// nearerIn counts the live public voters that are nearer the arc's centre than this peer.
+func (g *gossip) nearerIn(cohort *lineage.Cohort) (nearer int) {
 	for _, member := range cohort.Voters {
 		if member.Public && cohort.Arc.Centre().Compare(member.Position, g.position) < 0 && !g.Overlay.Down(member.ID) {
 			nearer++
 		}
 	}
-	return nearer < posters && cohort.Seat(g.Card.Key) >= 0
+	return nearer
 }
 
 func (g *gossip) ask(p *partner) {
-	m := &wire.PostsAsk{Mark: p.mark}
+	m := &wire.PostsAsk{Mark: p.mark, Wanted: p.wanted}
 	if p.offered = g.own; p.given != g.own {
 		m.Own = g.own
 	}
@@ -133,7 +150,7 @@ func (g *gossip) answer(to host.Addr, m *wire.PostsAsk) {
 		return
 	}
 	g.table.take(m.Own, g.now())
-	if page := g.table.since(m.Mark, pagePosts); len(page.Posts) > posters {
+	if page := g.table.page(m); len(page.Posts) > posters || page.More {
 		g.Host.SendBulk(to, page)
 	} else {
 		g.Host.Send(to, page)
@@ -147,11 +164,20 @@ func (g *gossip) takePage(from wire.Key, m *wire.Posts) {
 	}
 	p, bytes := &g.partners[i], m.Msgsize()
 	forged := func(s *wire.SignedPost) bool { return s == nil || !g.table.take(wire.Own(s, bytes), g.now()) }
-	if p.pages++; len(m.Posts) > pagePosts || p.pages > maxPages || slices.ContainsFunc(m.Posts, forged) {
+	if p.pages++; max(len(m.Posts), len(m.Stamps)) > pagePosts || p.pages > maxPages || slices.ContainsFunc(m.Posts, forged) {
 		*p = partner{}
 		return
 	}
-	if p.mark, p.misses, p.given = m.Mark, 0, p.offered; m.More {
+	p.misses, p.posts, p.wanted, p.given = 0, p.posts+len(m.Posts), nil, p.offered
+	if p.posts >= pagePosts/2 && !g.filling() {
+		return
+	}
+	for _, stamp := range m.Stamps {
+		if g.table.lacks(stamp) {
+			p.wanted = append(p.wanted, stamp.Position)
+		}
+	}
+	if p.mark = m.Mark; m.More || p.wanted != nil {
 		g.ask(p)
 	}
 }

@@ -244,6 +244,10 @@ func TestTheTableKeepsOneGenuinePostForEachSignerAndFewInACell(t *testing.T) {
 		p := wire.Post{Card: of.Card, Addr: addr, Made: wire.TimeOf(of.Process().Now().Add(ahead)), Leads: []wire.Lead{{}}}
 		return &wire.SignedPost{Post: p, Signature: signer.Signer.Sign(of.Trust.Digest("post", &p))}
 	}
+	var everyone []ring.Position
+	for _, p := range r.Peers {
+		everyone = append(everyone, identity.Position(&p.Card))
+	}
 	var table map[wire.Key]string
 	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		if page, is := m.(*wire.Posts); is && from == entry.Host && to == teller.Host && len(page.Posts) > len(table) {
@@ -255,7 +259,7 @@ func TestTheTableKeepsOneGenuinePostForEachSignerAndFewInACell(t *testing.T) {
 	})
 	offer := func(s *wire.SignedPost) (kept bool) {
 		table = map[wire.Key]string{}
-		teller.Process().Send(entry.Addr(), &wire.PostsAsk{Own: s})
+		teller.Process().Send(entry.Addr(), &wire.PostsAsk{Own: s, Wanted: everyone})
 		r.Run(3 * roundTrip)
 		return table[s.Post.Card.Key] == s.Post.Addr
 	}

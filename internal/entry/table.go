@@ -44,6 +44,8 @@ type row struct {
 
 func (r row) signer() wire.Hint { return wire.Hint{ID: r.Post.Card.Key, Addr: r.Post.Addr} }
 
+func (r row) stamp() wire.Stamp { return wire.Stamp{Position: r.position, Made: r.Post.Made} }
+
 type table struct {
 	trust *identity.Trust
 	// rows are in the ring's order.
@@ -63,16 +65,21 @@ func wellFormed(post *wire.Post, now wire.Time) bool {
 		!slices.ContainsFunc(post.Leads, func(l wire.Lead) bool { return !l.Arc.Valid() || len(l.Coordinator.Addr) > maxAddrBytes })
 }
 
-// take checks signatures last, since most posts come more than once. It reports false for one that is forged.
+func (t *table) lacks(s wire.Stamp) bool {
+	i, known := t.indexOf(s.Position)
+	return !known || s.Made >= t.rows[i].Post.Made.Add(postGap)
+}
+
+// take checks signatures last. It reports false for one that is forged.
 func (t *table) take(s *wire.SignedPost, now wire.Time) (genuine bool) {
 	if s == nil || !wellFormed(&s.Post, now) {
 		return true
 	}
 	next := row{SignedPost: s, position: identity.Position(&s.Post.Card)}
-	out, known := t.indexOf(next.position)
-	if known && s.Post.Made < t.rows[out].Post.Made.Add(postGap) {
+	if !t.lacks(next.stamp()) {
 		return true
 	}
+	out, known := t.indexOf(next.position)
 	if !known {
 		var room bool
 		if out, room = t.roomFor(next); !room {
@@ -118,21 +125,26 @@ func (t *table) dropExpired(now wire.Time) {
 	t.rows = slices.DeleteFunc(t.rows, func(r row) bool { return r.Post.Made <= now.Add(-postLife) })
 }
 
-// since gives the first few posts that were taken after a mark.
-func (t *table) since(mark uint64, most int) *wire.Posts {
+// page gives the posts that are wanted, and the stamps of the first few that were taken after a mark.
+func (t *table) page(m *wire.PostsAsk) *wire.Posts {
 	var news []row
 	for _, r := range t.rows {
-		if r.mark > mark || mark > t.mark { // the latter is from an earlier run
+		if r.mark > m.Mark || m.Mark > t.mark { // the latter is from an earlier run
 			news = append(news, r)
 		}
 	}
 	slices.SortFunc(news, func(a, b row) int { return cmp.Compare(a.mark, b.mark) })
-	page := &wire.Posts{Mark: t.mark, More: len(news) > most}
+	page := &wire.Posts{Mark: t.mark, More: len(news) > pagePosts}
 	if page.More {
-		news, page.Mark = news[:most], news[most-1].mark
+		news, page.Mark = news[:pagePosts], news[pagePosts-1].mark
 	}
 	for _, r := range news {
-		page.Posts = append(page.Posts, r.SignedPost)
+		page.Stamps = append(page.Stamps, r.stamp())
+	}
+	for _, at := range m.Wanted[:min(len(m.Wanted), pagePosts)] {
+		if i, known := t.indexOf(at); known {
+			page.Posts = append(page.Posts, t.rows[i].SignedPost)
+		}
 	}
 	return page
 }

@@ -48,7 +48,7 @@ func (v *visit) proceed() {
 		return
 	}
 	holders := e.holders(at)
-	cohort, s := e.sightAt(at)
+	cohort, s := e.sightAt(at, sightLife)
 	now := e.Host.Elapsed()
 	age := sightLife
 	if s != nil {

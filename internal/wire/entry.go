@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:256
 //msgp:replace ring.Position with:uint64
-//msgp:tuple DatedRead SignedRead Lead Post SignedPost PostsAsk Posts
+//msgp:tuple DatedRead SignedRead Lead Post SignedPost Stamp PostsAsk Posts
 
 // DatedRead is what a client signs so that an entry can ask in its name.
 type DatedRead struct {
@@ -43,18 +43,26 @@ type SignedPost struct {
 	Signature Signature
 }
 
-// PostsAsk asks for the posts that a peer has taken since it gave a mark.
+// Stamp names a post, by its signer's position.
+type Stamp struct {
+	Position ring.Position
+	Made     Time
+}
+
+// PostsAsk asks for the stamps of the posts that a peer has taken since it gave a mark, and for some posts whole.
 type PostsAsk struct {
-	Mark uint64
+	Mark   uint64
+	Wanted []ring.Position
 	// Own is the asker's post, if the receiver has not had it.
 	Own *SignedPost
 }
 
 // Posts answers a PostsAsk. An empty one that nobody asked for only opens a link.
 type Posts struct {
-	Posts []*SignedPost
-	Mark  uint64
-	More  bool
+	Posts  []*SignedPost
+	Stamps []Stamp
+	Mark   uint64
+	More   bool
 }
 
 func init() {

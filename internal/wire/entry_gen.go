@@ -236,8 +236,8 @@ func (z *Post) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Posts) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Posts)))
 	for za0001 := range z.Posts {
 		if z.Posts[za0001] == nil {
@@ -257,6 +257,17 @@ func (z *Posts) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stamps)))
+	for za0002 := range z.Stamps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Stamps[za0002].Position))
+		o, err = z.Stamps[za0002].Made.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamps", za0002, "Made")
+			return
+		}
+	}
 	o = msgp.AppendUint64(o, z.Mark)
 	o = msgp.AppendBool(o, z.More)
 	return
@@ -270,8 +281,8 @@ func (z *Posts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -322,6 +333,47 @@ func (z *Posts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamps")
+		return
+	}
+	if zb0004 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Stamps) >= int(zb0004) {
+		z.Stamps = (z.Stamps)[:zb0004]
+	} else {
+		z.Stamps = make([]Stamp, zb0004)
+	}
+	for za0002 := range z.Stamps {
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamps", za0002)
+			return
+		}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			return
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamps", za0002, "Position")
+				return
+			}
+			z.Stamps[za0002].Position = ring.Position(zb0006)
+		}
+		bts, err = z.Stamps[za0002].Made.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamps", za0002, "Made")
+			return
+		}
+	}
 	z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Mark")
@@ -346,6 +398,10 @@ func (z *Posts) Msgsize() (s int) {
 			s += 1 + z.Posts[za0001].Post.Msgsize() + z.Posts[za0001].Signature.Msgsize()
 		}
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Stamps {
+		s += 1 + msgp.Uint64Size + z.Stamps[za0002].Made.Msgsize()
+	}
 	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
@@ -353,9 +409,13 @@ func (z *Posts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PostsAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wanted)))
+	for za0001 := range z.Wanted {
+		o = msgp.AppendUint64(o, uint64(z.Wanted[za0001]))
+	}
 	if z.Own == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -383,14 +443,40 @@ func (z *PostsAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Mark, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Mark")
 		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	if zb0002 > zd44b10b1limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Wanted) >= int(zb0002) {
+		z.Wanted = (z.Wanted)[:zb0002]
+	} else {
+		z.Wanted = make([]ring.Position, zb0002)
+	}
+	for za0001 := range z.Wanted {
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted", za0001)
+				return
+			}
+			z.Wanted[za0001] = ring.Position(zb0003)
+		}
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -402,14 +488,14 @@ func (z *PostsAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Own == nil {
 			z.Own = new(SignedPost)
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Own")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 			return
 		}
 		bts, err = z.Own.Post.UnmarshalMsg(bts)
@@ -429,7 +515,7 @@ func (z *PostsAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PostsAsk) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Wanted) * (msgp.Uint64Size))
 	if z.Own == nil {
 		s += msgp.NilSize
 	} else {
@@ -597,5 +683,55 @@ func (z *SignedRead) Msgsize() (s int) {
 	} else {
 		s += z.Grant.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o, err = z.Made.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Made")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = ring.Position(zb0002)
+	}
+	bts, err = z.Made.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Made")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stamp) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Made.Msgsize()
 	return
 }

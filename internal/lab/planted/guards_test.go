@@ -51,7 +51,7 @@ func TestEntriesNeedEveryGuard(t *testing.T) {
 		{"a passed read is signed", "entry/reads.go", "!e.Trust.Verify(identity.ReadClaim(e.Trust, m.Grant.Holder(), m))", alwaysFalse, read},
 		{"its card is good", "entry/reads.go", "e.Trust.CheckGrant(m.Grant, now) != nil", alwaysFalse, read},
 		{"it is recent", "entry/reads.go", "m.Read.Made < now.Add(-readLife)", alwaysFalse, read},
-		{"a post is later than its signer's last", "entry/table.go", "s.Post.Made < t.rows[out].Post.Made.Add(postGap)", alwaysFalse, table},
+		{"a post is later than its signer's last", "entry/table.go", "!t.lacks(next.stamp())", alwaysFalse, table},
 	})
 }
 

@@ -1,0 +1,108 @@
+package entry_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// manyArcs has 128, in which a change waits for 32 s. Their cohorts are small, so that the ring is.
+func manyArcs(t *testing.T) *simring.Ring {
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(192), Arcs: 128, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+	require.NoError(t, err)
+	return r
+}
+
+// directions is what an entry names at a position.
+func directions(r *simring.Ring, entry *simring.Peer, at ring.Position) (named []wire.Hint) {
+	app := r.NewApp("asker")
+	r.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if located, is := m.(*wire.Located); is && to == app.Host {
+			named = located.Hints[:located.Named]
+		}
+		return true
+	})
+	app.Process().Send(entry.Addr(), &wire.Locate{Position: at, Known: lineage.Brief, Wants: wire.WantsShort})
+	r.Run(time.Second)
+	r.Filter(nil)
+	return named
+}
+
+func TestAnEntryIsSentEachPostAboutOnce(t *testing.T) {
+	t.Parallel()
+	r := manyArcs(t)
+	type delivery struct {
+		to     *sim.Host
+		signer wire.Key
+		made   wire.Time
+	}
+	sent, distinct := 0, map[delivery]bool{}
+	r.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if page, is := m.(*wire.Posts); is {
+			for _, s := range page.Posts {
+				sent, distinct[delivery{to, s.Post.Card.Key, s.Post.Made}] = sent+1, true
+			}
+		}
+		return true
+	})
+	r.Run(40 * time.Second)
+	require.Greater(t, len(distinct), 150*len(r.Peers))
+	require.Less(t, sent, len(distinct)*11/10)
+}
+
+func TestInALargeRingANewCoordinatorIsPostedLateAndShortcutsReachItMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := manyArcs(t)
+	r.Run(40 * time.Second)
+	app := r.NewApp("shop")
+	near, far := "near", ""
+	from := app.Position(near)
+	for i := 0; far == "" || (app.Position(far)-from)>>62 != 2; i++ {
+		far = fmt.Sprint("far", i)
+	}
+	to := app.Position(far)
+	teller, former := r.Coordinator(from), r.Coordinator(to)
+	require.NoError(t, app.Put("other", "v"))
+	former.Stop(time.Second)
+	r.Run(2 * time.Second)
+	former.Restart()
+	posts := 0
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		if ask, is := m.(*wire.PostsAsk); is && ask.Own != nil && ask.Own.Post.Card.Key != former.ID() {
+			posts++
+		}
+		return true
+	})
+	r.Run(15 * time.Second)
+	require.Zero(t, posts)
+	heir := r.Coordinator(to)
+	require.NotEqual(t, former.ID(), heir.ID())
+
+	reached := false
+	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Shortcut:
+			reached = reached || from == former.Host && to == heir.Host
+		case *wire.Located:
+			require.False(t, from == former.Host && to == teller.Host, "a proof for one transfer")
+		}
+		return true
+	})
+	_, err := app.Do(client.Op{Kind: client.OpAdd, Key: near, Amount: 1}, client.Op{Kind: client.OpAdd, Key: far, Amount: 1})
+	require.NoError(t, err)
+	r.Run(time.Second)
+	require.True(t, reached)
+
+	r.Filter(nil)
+	r.Run(2 * time.Minute)
+	require.Equal(t, r.Coordinator(to).ID(), directions(r, teller, to)[0].ID)
+}
