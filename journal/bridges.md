@@ -59,3 +59,42 @@ The lab's proofs are a link longer than those figures, since its past ends by re
 
 Size follows how long volunteers stay. If nobody returns, and half the seats turn over every two hours, a month is 134 kB.
 A past under an earlier release has no bridges, and gets them only as far back as f + 1 voters remain. The upgrade's checkpoint ends that.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Lineage
+
+A client trusts the cohorts that the newest charter or checkpoint names. It trusts a later one if a trusted cohort's last certificate
+names it, or if more than f voters signed both a trusted cohort's certificate and one of its own: one of those is honest, and an
+honest peer signs only for a real cohort. Proofs use the second rule to skip epochs, but never a split, or the first or last
+cohort to begin in a quarter of the day: checkpoints name those. A checkpoint ends trust in every cohort whose path lacks the
+one that it names. Its holders warn. Unless the arc was recovered, they leave once an earlier cohort commits a fresh entry, but a whole copy waits for `rejoin`.
+
+A handoff is believed only if it is to the same arc or a half of it, in the same generation and the next epoch, whoever signed it.
+
+A peer that has missed a checkpoint could be shown a cohort that retired keys made up, and its signature would then vouch for that one.
+So it stores the last cohort that it voted in for each arc, until a checkpoint retires it. It joins a later cohort, or names it to others, only if the path goes
+through that one, or more than f of the voters that it saw sign there, or 2f of any, signed later links or have named the new cohort themselves. Failing all three, it stays out of the arc until the next checkpoint,
+but still checks that arc's results for its other arcs. So each voter asks for the signatures that it has not seen.
+
+In links that 0.1 or 0.2 signed, both rules count every voter, even one that never learnt of its seat. Version 0.2 stored all paths that way, so a peer that is sent one asks the arc's holders for theirs.
+
+### Bridges
+
+A *bridge* passes over many handoffs: f + 1 voters of a trusted cohort sign that a later one, within their arc and generation,
+descends from it. One of them is honest, and signs only if its own proof passes through both. Clients, receipts and citing arcs use bridges. Stewards need the lineage, as does a peer that lies in the arc or has had a place there.
+
+After each handoff the coordinator, or else each holder, gathers a bridge from the earliest cohort that still has f + 1 voters among the members. After a checkpoint or recovery they begin again from the new anchor.
+
+### Long lineages
+
+A long proof is cut to its end. A receiver that needs more pulls it in pages of 1 MiB, from one sender at a time. If bridges fail, it pulls the lineage.
+
+| Message | Is cut if it has over | The receiver pulls from |
+|---|---|---|
+| Entries that cite another arc | 2 links, or 4 with bridges | that arc's holders, and the sender |
+| An answer or redirect | 16 links, or 2 MiB for a holder | the sender |
+
+Of cohorts with over 16 links, a directory keeps an arc's last eight, and 256 MiB under one anchor.

@@ -144,3 +144,37 @@ So the last kind takes away what carriers give, and about no more. Begun 2 s aft
 | 400, from idle | 87.4%; 2,380 / infinite | all; 620 / 900 |
 
 [The hottest load with a power cut](../experiments/carriers/README.md) did not tell the builds apart: both answered 99.96% or more, on cores that were full. The account's row was not run on real processes.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+The coordinator decides for each proposal, so a sudden load or a new coordinator needs no time to adapt.
+Carriers cost half a round trip. A proposal goes whole if the coordinator's own line is quicker than that, counting its queue three times, since answers wait there too.
+A quiet arc, or one with a fast coordinator, therefore pays nothing. A coordinator whose loop runs late also gives carriers its proposals of six packets or more.
+
+Otherwise the proposal is cut into Reed-Solomon *shards* of one packet each, or into 53 longer ones, with one spare for every five.
+The spares cover lost packets and a carrier that stalls, with no round trip.
+
+### Who carries what
+
+| What the coordinator sees | What it does |
+|---|---|
+| The middle voter's timing of a carrier's shards, which ballots bring | moves its guess halfway to what that shows |
+| The arc is waiting, and more than f voters ask for one carrier's shards | takes a third of its guess. That is a *strike* |
+| A guess falls to an eighth of the first | gives that carrier nothing. That is a strike too |
+| A strike | lets the guess not rise for 8 round trips, and four times as long after each further one |
+| The arc is waiting for a voter that lacks shards, and no carrier is to blame | sends that voter whole proposals for 128 round trips, while its own line has time for that, signers first |
+
+### Replies
+
+Most of a small receipt or answer is its certificate. Once those fill a quarter of its uplink, a coordinator offers a carrier to each client that comes back: any voter or standby that accepts connections.
+It then sends that carrier one message for all of its clients, and the carrier sends each its own. That also costs half a round trip, for 15 to 30 s. `internal/reply` does this.
+
+The client still asks only the coordinator. One carrier is offered to 64 clients in a row, so that they share certificates, and it refuses or gives up clients when its own line is full.
+A client that is kept waiting tells the coordinator how many replies it has had. If too few, they come straight again, and that carrier is not offered to it next.
+
+| Invariant | Because |
+|---|---|
+| Lying carriers cost no more than having none, but for a few late rounds | a voter asks the coordinator for overdue shards, and liars then get none, for ever longer. With no carrier left, proposals go whole |
+| A lying coordinator cannot fill a carrier's uplink or a voter's memory | a carrier drops shards once four round trips of sending wait. A voter keeps 16 proposals or 8 MiB, and 256 KiB from each voter whose manifest has not come |

@@ -40,3 +40,12 @@ A command is a new client, so each sorted page fetches all the names. Keeping th
 
 One item under a wrong secret used to fail every get of its list, and take the list out of every backup. It is now marked. That breaks programs which read `Value` blindly: they see an empty item.
 Dropping it silently would have hidden the id that removes it, and made Redis's indexes disagree with the list's length.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+Cursors outlive restarts, handoffs and splits. `reset` means that yours is too old, is from another ring, or predates a recovered arc's checkpoint: drop the copy, and go on from here.
+A group remembers 10,000 deletions for 7 days, which costs no quota. A full arc keeps about one for every ten keys. If the app's pass 4 MiB in an arc, it keeps about as many as it has keys.
+
+**Sorted.** Holders cannot compare sealed names. Each client, so each tab or command, fetches them all once, up to 100,000, and then only their changes. It keeps 64 MiB of names, and a call that times out leaves the next less to fetch. Each page is of one instant, and only its limit bounds its size. A prefix is of the whole key, as in `{club}member/`,

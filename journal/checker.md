@@ -23,3 +23,46 @@ and one write in 20 unanswered. Such a key is `undecided` and fails the run; che
 
 Counting a new offer as churn can hide a ring that never rests: one run of `partition.json` settled in 46 s by that
 rule while phones' shrinking offers kept arcs unsettled for 112 s. The report gives both figures.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Lulls
+
+Churn is what the scenario does: a join, a departure, a lie, a cut, a change of budget, or the end of one of those. A lull is a time without any.
+The product's own offers and splits are not churn, and a lull inside a long cut is judged like any other.
+Writes that take a holder past 90% of its budget, or make an arc split, start the 60 s and the count of changes again, for those arcs alone.
+
+A pause of a peer's machine is no churn either, but it rightly ends a term. The record has each of 100 ms or more: a real peer's process notes when it wakes late, less the processor time that it used.
+Until 1 s and one sample after its pause, a voter may name another coordinator than the rest, and others may still name it. Voters may differ in that way for at most 10 s longer than they agree. A pause excuses nothing else.
+
+A newcomer may need longer than 60 s to copy an arc, and voters may not change after that. So in a sound cohort a nearer peer may go without a vote if:
+
+| The peer | Unless |
+|---|---|
+| has a whole copy | it had one 10 s before the arc's last change of voters, or within 45 s of its own arrival, or of the departure of a voter whom that change unseated |
+| is copying | it has fetched nothing for 60 s |
+| became one of the nearest over 45 s into the lull | it still holds nothing 60 s later |
+| withdrew its offer while it held some of the arc, so that a return would be a bounce | it has since lost its disk, or it was one of the nearest when a voter was lost and no other such peer came back for that loss |
+
+A seat that such a peer cannot take is due to the nearest standby that has been one for 10 s, and up for 45 s.
+Nothing excuses an empty seat, or a voter that is dead, barred or no longer offers the arc, while another peer could serve. That failure says "for safety". The minute of an arc that had no super-majority begins with its recovery.
+It also says if the voter is kept only because it accepts connections.
+Copies of over 30 s that left a peer without a vote are in `lulls[].slow_copies`, beside the time that the link needed, and with `for_safety` if a seat waited for them.
+
+### Finding an order
+
+An add in escrow returns neither a balance nor a version, so only the balances that others read show where it goes. The checker gives every request one
+instant between its start and its end, moves those instants until every balance is right, and then replays that order on a model of the store.
+For a busy counter it also tries a sweep, which goes through the balances in turn and gives each the adds that can wait least. If that fails, a second puts as few as it can between versions that are close.
+
+| The search | Verdict |
+|---|---|
+| finds an order, and the replay agrees | `held` |
+| finds none, and a full search of up to six keys around the fault shows that there is none | `broken` |
+| finds none for a key by itself, or for a key of under 100 requests together with the others | `undecided` |
+| orders a busier key by itself, but not together with the others; or only the full search orders it | its transactions are `skipped` |
+
+A key can also be `undecided` when too many orders are possible: for a counter, about a hundred adds are open at once while it stays near its floor;
+for a value, hundreds of puts and deletes went unanswered.

@@ -68,3 +68,47 @@ Saying so as soon as a read was queued made overload worse: of 450 gets of 100 k
 all. Asking other voters is what spreads that load over their uplinks. So the word goes only with the round that proves the answer.
 Near an uplink's limit it is then no clear gain: of 450, 800 and 1,600 such gets, 215, 250 and 1,134 were answered with it, and 168, 459 and
 950 without. With 1 MB every second, 36 of 40 were answered with 7 changes of coordinator, against all 40 with 2.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+A client learns where an arc's voters listen when it finds the arc, keeps that between runs, and asks the coordinator again once a minute while it uses it.
+A new address for a voter that has been answering is tried only once that voter keeps the client waiting.
+
+### When the coordinator fails
+
+| Sign | The client |
+|---|---|
+| No acknowledgement, or a refused connection | asks the next two voters at once, and gives every public voter one write to time the coordinator by |
+| No proof within the usual time, or for a read within half its timeout, or for a small write within about a quarter | asks the next two voters, then all once, then two at a time, and looks the arc up again if they are silent. At most 16 reads and 16 writes a second do so in one arc |
+| A voter's word that an answer of 64 KiB or more is coming | waits 1.6 s more for each MB, 3 s at most. It does so once for each read, and not for a voter whose last such word proved false |
+| A receipt that says "wait" | ignores any that is no newer, and after 1 s sends the entry to other voters too |
+
+Any voter that is sent a read gathers its proof, so reads and listings do not wait for a new coordinator. It takes up to 256 reads
+every 50 ms, or every 250 ms while the coordinator is still proposing, with at most two rounds open, and none while it cannot reach a super-majority.
+
+### The retry budget
+
+It turns *thrifty* while more than two arcs have late requests and over an eighth of its requests are late, which one failover or a storm does not cause.
+It then earns far fewer retries, sends each to one voter, and looks an arc up again only if no voter has shown life. A first sending is always free.
+With the budget empty, a retry is put off until its next turn, or until an arc whose every voter was asked in vain answers again.
+
+After a timeout the client probes the arc, unless that said it was overloaded. Once 10 s of probes have gone unanswered, it refuses requests for that arc unsent until one is answered, unless their timeout is longer than any that has failed there. A refusal, or another arc's return, repeats the probe, at most once a second.
+
+### Overload
+
+An arc has only as many writes and reads in its rounds as it has shown that it finishes in good time. The rest wait at the coordinator, where apps take turns, and an app with a backlog there is refused more.
+A late request must cost little, or lateness would feed itself. So a redirect names one voter, and on a full uplink parity stops, and lookups' answers and second receipts go last.
+
+| Who | Refuses | While |
+|---|---|---|
+| A coordinator | writes and probes, but no withdrawal or last vote | over a second of work has kept waiting ahead of the app's, or three seconds in a burst. An older write is allowed less |
+| A coordinator | reads | over a second of them would go before the app's next |
+| A voter | reads | the app's answers need over 240 ms to leave |
+| A voter | clearance for a large write | it has as many as it lately passed on in 1.5 s |
+| A client | any request, unsent, as `unavailable`. Up to 1,024 first wait a quarter of their timeout, or half just after a change of coordinator | the arc is refusing or takes a third of the timeout, and has two more of its requests than it lately served in a third of the timeout, or after a refusal a sixth across arcs. An arc that has refused nothing is allowed twice that, and 32 more |
+
+For 2 s after a refusal, a client retries there only as often as it is answered, plus once a second. One retry in 5 s goes to two other voters, in case that was a lie.
+
+- Without UDP, a client that is busy in more arcs than its sockets allow closes connections on which answers are due.

@@ -142,3 +142,44 @@ Every client that had left an arc alone for that long would pay a round trip, an
 
 It would end the 45 s too, since no device's clock takes part. The model says nothing of liveness: a coordinator that has just restarted needs the voters' counts, and a liar that runs the time too fast makes every attempt late.
 Nobody else has tried to break either model. **Neither is built, and PC9 stays open.**
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+Any public peer is an entry. From 16 arcs on, an app's file names up to 1,024 round the ring, and each device's file draws 128 of them.
+A client takes some near its key but outside its arc, in turn with peers that it has met. So a large app's devices spread, and each entry has its few arcs at hand.
+
+A signed read rides with the question. A write cannot, since it must be dated by a time that its arc has certified.
+An entry gives its last certificate at once if that is recent: 45 s for a write with the default timeout, and 10 s for one across arcs.
+A page's write goes by its entry's relay while the coordinator's door opens.
+
+| Round trips, with the voters' own | Read | Write |
+|---|---|---|
+| A phone with only its file | 3 | 4, or 5 if the entry must fetch |
+
+### The table
+
+The three public voters nearest an arc's centre each *post* who coordinates it, signed, at each change and every hour.
+Every 5 s, or every second in its first half minute, an entry asks one of three partners for new posts.
+
+For each arc's width of the ring it keeps the five posts whose signers' cards lie nearest the centre.
+It takes the coordinator that most of the nearest three name, and the holder that it asks corrects that.
+
+### What a liar can do
+
+| Liar | At worst |
+|---|---|
+| An entry | Wastes one path, or answers first with an old time or false addresses, which costs a probe or a retry. It sees a sealed read and its answer, and can repeat it for a minute |
+| A poster | Takes one place, where it lies. Two among an arc's nearest three cost each first read there a round trip |
+| A partner | Hides posts, which the other two supply |
+
+### Bounds
+
+| What | Bound | Past it |
+|---|---|---|
+| An entry's uplink | a quarter for one app, and half for all | it only names the holders |
+| An unproved address | as many bytes as came from it | the answer waits a round trip |
+| A read through an entry | 1 kB, an answer of 8 kB, and a clock within a minute | the client asks the coordinator |
+| A coordinator's proofs | 32 a second | it names other holders |
+| An entry's wait for holders | 450 to 900 ms | the client searches the ring |

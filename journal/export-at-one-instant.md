@@ -35,3 +35,17 @@ which deletes a key in every round is refused, even if the export saw that key.
 
 On a `ringcohort dev` ring, one client paid through a fresh key and deleted it, pausing up to 30 ms between payments. Of 150 exports, the first
 release gave 29 with the wrong total. With the counts, 140 were right and 10 were refused.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+A held write waits or is tried again, as for a locked key, and fails if its timeout is shorter than the hold. Reads and other apps are not held.
+An app's `--backup` devices can hold an arc's writes for 30 s in all, and then for a twentieth of the time. A thief can use all of that, until the device is revoked.
+
+| Limit | |
+|---|---|
+| Finding the arcs | A round trip each, before any hold |
+| A hold | About two commits, and the wait for pending writes. If the reader dies, 2 s and four times what it took to reach every arc. That doubles with each of its four tries, up to 30 s |
+| Copies | They count as the app's overhead. Beyond 2 MiB in an arc they must fit its allowance there and 256 MiB, and the arc must not be full. Otherwise the pin ends, as it does if a write or a loan would fit without them, and the write goes on. The reader then has the arc borrow room, and tries again |
+| A pin | It ends with its reader, at a split, or after 90 minutes. It lasts through handoffs. An app has four in an arc, and a fifth ends the oldest, or is refused to a backup device |

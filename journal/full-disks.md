@@ -36,3 +36,26 @@ compaction that was meant to make room took the last of it.
 | A ballast for the whole block log and its compaction | About 80 MiB for each arc of every idle peer |
 | Prune blocks when little room is left, with a ballast of 40 MiB | Under 30 refused transactions of 1 and 4 MiB it fell to 2 MiB, and a peer died in one run of two before pruning took both segments |
 | The same with 64 MiB | **Chosen.** It never fell below 12 MiB in three runs. A holder that lags then needs a copy |
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+The store needs working room to flush and compact: 160 MiB more than `--memory`, or half of a smaller disk. The peer never offers that
+to the ring. When overwritten values reach into it, writes wait while the store takes their room back. Reads go on, unless those writes pass half of `--memory` or the peer needs a snapshot. With under 64 MiB left,
+the peer also drops its recent blocks, so that refused writes cannot use up the rest. Those of ended epochs go sooner, once the next cohort works. The recent blocks of all arcs take at most 32 MiB, or a quarter of the room if that is more.
+
+On Linux the peer also holds its working room in `data/ballast`, so that other programs cannot take it, and gives that up as it needs to. If `data/` is on another disk, the home has 8 MiB in `data.ballast`.
+A refusal there also shows it a quota that `df` does not. Where the file system sets no room aside, as on ZFS, the peer fills that file.
+Snapshots keep whatever the store deletes, so leave `data/` out of them. On btrfs and XFS, ballast that a snapshot shares counts as no room. ZFS cannot say.
+
+| Room left, with the ballast | The peer |
+|---|---|
+| under 32 MiB | takes no large block that may grow an arc, and no large piece of a copy |
+| under 4 MiB | takes no block with writes. On a disk under 128 MiB, both limits fall to as little as half |
+| under 2 MiB | gives up a compaction, and tries it again later |
+| none | waits, as on a disk that hangs, and goes on when there is room. So does a start. On a phone the peer stops after 30 s, and tells the app |
+
+| The file system | Commands and peers |
+|---|---|
+| lacks locks, or a sync of files | peers refuse, and stewards' commands need locks. `export` carries on, and without locks cannot resume |

@@ -28,3 +28,29 @@ A missing mark counts as a loss. That costs an owner who moves only `data/` some
 **What failed.** The first version made the home's directory itself, before Pebble did, and did not sync its parent. Three crash tests then lost whole stores.
 
 **Not covered.** A whole home that goes back, mark and all, and a disk that lies about syncs and loses power. Both still count against f.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Restarts
+
+A peer cannot notice every old disk. So after every start it sends a fresh nonce to the members, and signs no vote, timeout or read
+until it has caught up with the highest certificates of q voters that answered. Those q may all have old disks, so a voter also waits up to 5 s
+for every other voter and standby that is not down, and fetches whatever any of them proves. If more than f voters are starting together, it waits for those that seem down too. It then sits out the eight rounds after the highest that anyone reported, and
+the coordinator uses those up at once with empty blocks. If more than f sit out, as after a power cut, or the coordinator itself
+restarted, it starts a new term under itself.
+
+A holder that began from a copy with no earlier record of the arc is *blank*, which is also how a wiped voter looks. Its answers count towards
+nobody's q, and it signs nothing new, until q *other* voters have answered it and it has a certificate four rounds above theirs: it may have forgotten one that high. An old disk counts against f.
+
+### More than f old disks
+
+| Who can be heard | What happens |
+|---|---|
+| A peer outside the cohort that knows a later one | A voter that starts asks the six nearest, within the same 5 s, and then the first 32 that it hears from. It signs nothing more in the old epoch |
+| A voter or standby with the newer blocks, within those 5 s | The others catch up from it. If it has pruned the blocks that they lack, and at most f voters can vouch for a copy, the arc refuses and the others warn |
+| Such a holder, but only after the others have gone on | The arc has two histories. Each holder that meets the other one keeps its data, stops, warns and tells the rest. The stewards recover the arc from the peers that they leave running. If the others have since changed cohort, they serve on, and only the returning holders stop |
+| Such a holder, when the other history has pruned the blocks at its height or is epochs ahead | It asks their voters, keeps its data, leaves its seat empty and warns. They serve on. A holder that crashed within about 150 ms of a write may not know that it was committed |
+| None, but a client has seen the newer state | Each of its requests names the greatest height that it has seen, and its last certificate's block, term and time. A holder that lacks any of those refuses that client: it knows each term's first block, which a certificate names and which no two starts share. A writer has that certificate in its receipt. A reader has the same facts in its answer, under the voters' signatures. Go clients keep this between runs |
+| Nobody | Homes that were copied back start blank, so the arc refuses until the stewards recover it. If every voter knows that its disk went back, it waits for the stewards. After other restores it serves the older state, even if only one voter does not know, or was stopped and missed the writes |

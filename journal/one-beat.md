@@ -77,3 +77,67 @@ A round there is shorter than the least gap, or has a crowd, so the beat should 
 | And [timer slack](timer-slack.md) | 1,477; 2,095 | 309; 357 | 12,020; 10,031 |
 
 The last row's transfers are below all the others, and should be timed again on a quiet machine. In one more run the three builds shared those cores at once, with 512 in flight, and saved 249, 271 and 316 puts a second. Its transfers were cut short.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+A round is a pair, `(term, step)`. A term has one coordinator.
+
+1. The coordinator runs the waiting entries as a block, and proposes it with the certificate of an ancestor.
+2. Each voter checks the entries' signatures, runs them on a layer in memory, and signs. It syncs first if that certificate is new to it, or the block is large or ends the epoch.
+3. q signatures are a certificate. The coordinator at once names it in another proposal, empty if need be. Voters sync the named block, and also sign
+   the Merkle root of its results. Their certificate commits it, if both are of one term.
+
+So a write takes three round trips from the client. Its receipt is one certificate and a Merkle path, and any voter that was
+handed the entry can give it. If a change of term leaves a block committed only through a descendant, its entries run again
+and repeat their results.
+
+### The beat
+
+| A round leaves | When |
+|---|---|
+| at once | it commits a block, or none is in flight. For a write, only blocks count |
+| a gap after the last | otherwise. The gap is half of the time that more than f other voters take to answer, between 10 and 125 ms, and shorter if over 32 requests wait |
+| with a commit | if one is due within half a gap after that |
+
+Liars cannot stretch the gap beyond what the middle honest voter takes, and nothing waits for more than two gaps, which is at most half of the least timeout.
+
+At most four blocks are in flight: one fewer for each 15 ms that they queue on the uplink, unless the arc takes over 40 kB a second. A term's first block goes alone.
+Entries do not join 256 KiB that are in flight already, nor any block if no client waits for them.
+A proposal that would queue on the uplink goes through carriers.
+
+### What voters are not sent
+
+| Left out of a proposal | A voter that lacks it |
+|---|---|
+| The signatures of the certificate that the last proposal named too | asks for the whole proposal |
+| An app's card, if the term has carried it | asks for the whole proposal |
+| The lineage of a cohort whose results the block cites: all of it if it was sent in the last 10 minutes, and otherwise all but the last link of a long one | pulls it |
+| The certificate of an empty block, which a later one stands for | is sent the last one after 100 ms of quiet, or at once if it has relayed an entry in the last 5 s |
+
+Whatever one message repeats is compressed away. Proposals may overtake each other, so a voter keeps up to 32 that came before their parent.
+
+Standbys get committed blocks every 2 s or 1 MiB, with one certificate for the batch. The coordinator only tells them the height. Each fetches
+from another reachable voter, whose proposals go first, and turns to the next if that leaves it behind.
+
+### Sizes and times
+
+A term's first block is empty, and the next hold at most 32 KiB. The limit then follows what the arc has lately certified in one and a half times what a small block takes, and 150 ms.
+It grows eightfold at most, never falls below 16 KiB, and loses at most half to one late block. So it suits an uplink, a processor or a disk alike.
+A transaction that does not fit is spread first, through the voters' uplinks, while
+other blocks go on.
+
+Voters that are down are sent no read rounds and no proposals but those of large writes, as long as the others make a super-majority.
+They fetch the blocks when they return.
+
+Voters refuse a block whose time is more than 30 s ahead of their clock, or, if it has entries or ends the epoch, more than 5 minutes behind.
+A clock that is put back by up to 5 minutes counts as only slowed, until it agrees or its peer restarts, so that the time runs on and deadlines still pass.
+One that meets an expiry also has a fast clock, which ttls count from, and a slow one, which ends them. The first may be 3 s behind a voter's, and the second 2 s ahead.
+A coordinator that swings its times within those bounds is replaced.
+
+### Changes that wait in memory
+
+A block is synced before it is committed, so its effects need not be. Once a block changes 32 records or more, a peer keeps committed
+changes in memory, and writes each key once: after 4 s, when they fill up to a twelfth of `--memory`, or before any other write or snapshot.
+After a crash it runs the stored blocks again. The code is `kv.Lazy`.

@@ -87,3 +87,38 @@ I did not take an epoch's ending certificate as proof for copies from its term. 
 - Tests of a holder that sleeps through the upgrade used to write under rules 4. They now keep a closing cohort from ending, and so give it a history of empty blocks. My first version waited for only one block,
   which both histories then shared.
 - Versions 0.1 and 0.2 did not note when an arc last served, so their seats do not lapse after a long stop. Only 0.3's wait for every holder.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| Format | Its version | How it may change |
+|---|---|---|
+| Connection: TLS 1.3, with the card in the certificate | the protocol names `ringcohort/4`, and for copies `ringcohort-bulk/4` and `ringcohort-bulk-2/4` to `-8/4`. The first is also the certificate's subject | a new name. Two ends that differ finish the handshake, say which of them is too old, and serve nothing |
+| Message: a version, a kind, and one record. If the first byte's top bit is set, the record is compressed with S2: from at most 128 KiB, or 4 MiB for a chain of blocks, to no less than an eighth | the rest of the first byte | add a kind, which older peers skip. A kind's number is never used again. Any other first byte ends the link |
+| Record: a MessagePack array | that of whatever holds it | never. Hashes and signatures cover its bytes, and one field more or less does not decode. Make a new record, or add a last field that is left out while it is empty |
+| Packet: a stage, a session, a number and sealed frames | the first byte, and the protocol's name in the handshake | new values, which older peers drop. The sender then uses TCP. Or a new flag with no bytes of its own, which they ignore |
+| Rules: what voters compute from a block, and an arc's stored keys | each cohort names one, and each peer signs the newest that it can run | see Rules |
+
+### Stored
+
+| Format | Its version | How it may change |
+|---|---|---|
+| A peer's `data/`: a log, and records in Pebble, with Pebble's own format pinned | the value of the key `v`, and the first byte of `data.synced`: now 4 | a new version, converted when the store opens. A release refuses a store of another version, and says so |
+| A peer's `key.json`, `card.json`, `settings.json` and `started.json`; a steward's directory; requests, admissions and drafts | none | optional fields only, left out while unused, since a release refuses fields that it does not know. Admissions, drafts and orders begin with one whose name tells releases up to 0.3 that they are too old |
+| Charter, checkpoint and card: JSON in files, and signed as records | none | never, like any record. A checkpoint may end in *clauses*, encoded only if it has any; a release passes on kinds that it does not know. A large one is signed as an [outline](small-device-files.md) |
+
+Each cohort names its rules, and they never go back. Stewards have the steps for this release.
+A later one that runs both these rules and newer ones needs no stop: an ordinary handoff raises them once all of the present and the next members can run them. Standbys that lag behind the voters lose their places first.
+
+Only rules 8 take requests, and package `txn` runs them. A cohort that was stored under rules 3 to 7 is *closing*:
+
+1. Its voters restart as usual, with their stored promises. They sign no entries and no reads, and tell clients to try again.
+2. Empty blocks commit whatever was certified. The frozen package `legacy` gives those blocks their old results. If one of them ends the epoch, its heirs are closing too.
+3. Otherwise it has one ending, which needs no reports: the same arc and members under rules 8. No data moves. A coordinator that does not propose it is replaced.
+
+A recovered cohort keeps its rules, and then closes. Old releases refuse a store that this one has opened, so no voter acts among old peers afterwards.
+
+Each release has two saved rings in `testdata`, stopped in the middle of writes and a handoff. Version 0.5 has a third, which was killed under load. The tests open them, take them to rules 8 through power cuts and absences,
+and check every key, a resend, a receipt, a device and an export. `TestUpgrade` moves a loaded ring to higher rules, a peer at a time.
+In `internal/legacy`, random traffic under each of rules 3 to 7 must come to the digests that its own release gave.

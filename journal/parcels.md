@@ -71,3 +71,40 @@ With 1,500-byte packets and congestion windows, six helpers that claimed to have
 saved in 60 s, in one seed of 12, and another took 32 s. Late pieces were asked for again and sent twice, and the client's resends were
 relayed whole on the same connections. Now a piece is not sent again for 8 s, and a resend completes the voter's parcel and is relayed
 by name. All 12 seeds save it, in 9 to 19 s.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+A client sends a write of over 64 KiB, or 16 KiB in an overload, only once the voter has *cleared* it, which costs a round trip. One still refused after half its timeout is `unavailable`.
+
+1. The coordinator cuts the transaction's ops into at most 64 pieces, and offers the voters their hashes.
+2. The *helpers*, which are the other voters that accept connections, each fetch a share from the coordinator. Every voter fetches
+   the rest from the helpers, at the lowest priority, and checks each piece.
+3. Once q voters have it all, the coordinator waits up to a quarter as long again for a few more. Then it proposes the transaction,
+   and the standbys fetch the parcel.
+4. The proposal names the parcel in place of the ops. Each voter puts them back, and then checks, runs and syncs the whole block as usual.
+
+Blocks, their hashes and their stored form are the same either way. Fetched blocks and relayed entries leave out parcels too, and a
+resend, a new attempt or a resolution uses the same parcel again.
+
+### Faults and bounds
+
+| Case | What happens |
+|---|---|
+| A helper is silent or sends false pieces | after 1 s and four round trips (up to 8 s if all are slow) its share is divided among the others. The coordinator is the last resort |
+| A voter lacks a parcel that a proposal names | it waits for the last pieces, or says that it has none and is sent the whole block |
+| Another coordinator offers the same parcel | it is asked only once the first has been late |
+| A voter asks for a piece again, or a client sends its write to other voters | a piece goes to a peer at most twice in 8 s. A voter that is fetching the parcel completes it from the write, and relays only its name |
+| The coordinator changes, or the epoch ends | parcels stay, so the next coordinator's offer is answered at once |
+| Apps send more than the helpers carry | they take turns, each with its newest parcel, or one that an intent waits for. Those that would miss their deadline are dropped. Once one has waited 1 s, new ones are refused |
+| Memory | a peer keeps at most 32 MiB of parcels, each for about 30 s after its last offer. A coordinator has at most 12 MiB offered and 32 MiB in all |
+
+### Figures
+
+That simulates one arc at an 80 ms round trip with 1% loss. Version 0.2 took 11.6 s to save 4 MiB over uplinks of 10 Mbit/s, and 4.1 s at 50. [The journal](figures-of-earlier-releases.md#large-writes) has other sizes.
+
+### Limits
+
+- With six lying helpers, version 0.1 took about 7 s for 1 MiB at 10 Mbit/s.
+- Arcs that share their voters do not share out the uplinks. In version 0.1, two that were offered two 1 MB values a second at 10 Mbit/s saved almost none in time.

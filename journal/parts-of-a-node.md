@@ -33,3 +33,18 @@ The adapters by which replicas and placement see the node have 23 more, and stil
 | `growth` | 067cb2b5c0e4e489 |
 
 Those are of the script's work on 6e62aa1. The commit is its work on a1c08a7, which had gained dial-back, K3's fix and R440's meanwhile.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| Part | Job |
+|---|---|
+| `arcs` | takes each holding through its life: copied, opened, handed on, given up |
+| `storage` | what holdings leave behind, room, scrubbing and erasing |
+| `recovery` | halts, revivals, and seats that have lapsed |
+| `locator` | which cohort holds a position, with proof |
+| `bridges` | keeps held cohorts' proofs short |
+| `router` | takes requests and holders' messages to their replica |
+| `checkpoints` | stores, obeys and passes on what stewards sign |
+| `reporter` | the peer's status |

@@ -119,3 +119,47 @@ if a nearer joiner then takes that place, it follows the arc for 2 minutes more 
 
 This is not mended. A copy that is no longer wanted could yield to a new invitation, and a peer that gains room could tell the arcs that it declined. Correcting a first
 offer as soon as the peer has seen one arc's size would remove most of the invitations, but costs each new phone a change of reach in the middle of a cut.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Reach
+
+A peer's budget is its capacity, or if that is less, its store's size plus the disk's free space less
+a reserve of a tenth (at most 1 GiB). Its reach is 70% of the budget over the ring's unique bytes,
+and at most 16 fair shares of 32/N. It never grows past the whole arcs that fit in 80%.
+A new peer offers the whole ring until it knows the ring's size, and what it can afford once voters have told it an arc's. A founder that has never held an arc offers more only if its budget grows.
+A peer that has given up its last arc asks a neighbour each minute how large arcs are, and offers again once one would fit.
+The offer outlasts a restart. A peer on a metered link offers nothing.
+
+| Share of the budget | Effect |
+|---|---|
+| an arc would take it over 80% | the invitation is declined. For an arc beyond those that it holds, a budget that has risen by under 60% counts at its lowest of the last hour. If only a fall in the budget keeps such an arc out, reach shrinks to the arcs held |
+| over 90% | spare copies are deleted; reach shrinks to the nearest arcs that fit in 70%: at once if the data grew, and after 30 s if the budget fell |
+| over 95% | the peer signs that it has no room: at once if the data grew, and if the budget fell, only once it has had 105 s to shed. With f + 1 such voters, writes that grow the arc get `full` |
+
+Reach grows when 1.6 times as much has been affordable for a dwell of 5 minutes, or 1.15 times as
+much for 12 dwells. The dwell doubles, up to a day, each time reach shrinks after growing. An offer
+that is more than twice too large but causes no pressure is corrected after 10 minutes, without
+giving up an arc.
+
+### One arc's room
+
+A captured arc can be as large as it likes, so no arc may have all of a peer's free room. Each arc that the peer holds has a share
+of the budget, by its width, and **half of what it lacks of that share is kept for it**. Shares are worked out from the whole ring down, so splitting gains nothing.
+
+| The peer's other arcs | One arc may take, of 95% of the budget |
+|---|---|
+| none | all |
+| as large as it is | its share |
+| one, empty | 75% |
+| three, empty | 56% |
+
+The shares of the budget above apply to each room too. A peer declines an arc that would pass 80% of its room, or would put another past 90% of its own.
+Past 90% it sheds that arc alone, and declines it until it has had room for a dwell, or shrinks its reach if the budget is 80% full. Past 95% it signs that it has no room, for that arc alone.
+
+It takes copies and fetched blocks until its arcs are past their rooms by a sixteenth of the budget in all. Beyond that it takes only blocks whose entries a voter would admit, or would have an hour ago, before a revocation.
+A copy then waits, with a warning, until the capacity is raised, keys are deleted, or the council widens the room with `ringcohort room ARC SIZE`.
+A peer that has lost its disk keeps no room for the arcs that it is getting back, until 10 minutes after their copies end.
+The peer counts those writes itself, and reads an arc through when its count is in doubt.

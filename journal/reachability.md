@@ -72,3 +72,13 @@ and the simulator's dial-back is a model of the two connections. The rules that 
 | Apps in arcs that `serves` found unserved, of 1,460 | 443 | 76 |
 
 The p99 of writes is still infinite. Month-old lineages still fill the busiest uplinks, and are 638 of the 913 kB/s that a peer sends when calm.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| When | The peer |
+|---|---|
+| It has met a peer at an internet address, and has no address or an advertised one that is blocked | asks. So a ring on one machine or one private network never does |
+| Every minute | renews its 10-minute lease, and follows a new outside address or network |
+| It stops cleanly | removes the mapping, and asks for the same one as soon as it starts again |

@@ -92,3 +92,99 @@ From 256 arcs up, lineages now always go with the block, and none was refused. A
 A rehearsal on two hosts broke `linearizable` on three keys, each at the first compare-and-swap after a cut. In the two that we traced, an earlier write had timed out and then
 taken effect at the healing, and the client had learned its version from a read. The result file kept one read in 64, and the checker does not let a write name a
 version that nobody was shown. We had argued that a history stays linearizable without its reads, which is true of the store and not of that rule. Thinning now keeps such reads, and the checker is as it was.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+Each peer is a process, by default with `GOMAXPROCS=1`, that runs the production peer. Only its network, file system and wall clock are
+wrapped. Apps use the Go client, inside `ringlab`'s own process. Runs can share a machine: each reserves its ports between 16384
+and 32767. If `ringlab` is killed, the kernel kills its peers, and their disks are left behind.
+
+| In the scenario | What really happens |
+|---|---|
+| the network | the sender runs the simulator's model of packets, queues and TCP in real time, and the receiver holds the bytes until they are due. The warm-up has no loss, nor limits if it preloads over 100 kB a peer |
+| `nat` | the peer does not listen. Its datagrams cross the model's router, and others see them come from a made-up address. With `mapping` its port is open from the start |
+| `partition`, `isolate` | nothing crosses, a close included; bytes arrive at TCP's next resend after the cut heals |
+| declared data | copies carry it as zeros. It takes no real room, so a host's small disk lowers no peer's budget |
+| `power_loss`, churn | each of the store's files is cut back to its last sync, or to a random point after it; others hear only silence |
+| `lie` | the simulator's lying behaviours change what the peer sends and hears |
+| `sync`, `disk_rate`, `disk_stall` | a real sync, stretched to at least that long |
+| `full_disk` | writes fail with ENOSPC, except into room that a file already has or that a removal gives back |
+| `old` disk | a copy of `data/` that was taken while the peer was frozen |
+| `damaged` disk | one bit is flipped in each table and log file |
+
+A peer that stops with a plain error because of a full or damaged disk is started again, once there is room. Any other exit fails the run.
+
+Not modelled: a TCP sender's slowing for a full downlink, devices' clocks, torn sectors, and changes to directories that a power loss would undo. A client
+always has up to 1,024 connections whatever `max_links` says. A store's ballast takes no room: the file only notes its size.
+
+### Loading and reading back
+
+Every counter, list and value of up to 16 KiB is read back. Larger values load more slowly, perhaps on into the traffic. If no stream writes them, only 100 kB for each peer or 2% are read back, whichever is more.
+
+Lab keys follow from the seed and are no secret, so name the hosts by private addresses. Use those that they send from, since datagrams from any other are not answered.
+`--hosts 127.0.0.2,127.0.0.3` rehearses on one machine. Clients go to the least busy host, largest first.
+A host that had a problem exits 1, and leaves its peers' homes and logs under `--data`.
+
+Every 10 s a host prints the requests that ended since its last line, with the p99 of those answered, and the whole machine's CPU:
+
+    at=50s peers=8/8 requests=157 answered=100.00% read_p99=225ms write_p99=420ms cpu=83% stolen=0% client_cores=0.06 free_memory=105.4GB free_disk=20.2GB
+
+It writes its result when its read-back ends, at most 25 s after the last key was due, and again when it has lingered. SIGTERM or Ctrl-C
+makes it write what it has, which `merge` reports as a failed run.
+
+### Faults from outside
+
+After a crash or a power loss, run the same command again. The host brings its peers to where the plan has them by then, and goes
+on with its load. Requests that fell due while it was down are not offered. Its record survives: a write that belongs in the history
+is synced to `--data` before it is sent, and one whose outcome was lost counts as unknown.
+
+| Flag of `merge` | Meaning |
+|---|---|
+| `--outside partition:175-249@3m+1m` | these hosts were cut off from the rest, from 3 minutes after the warm-up, for one. Give a span in which the cut was surely in force |
+
+Cut off the last hosts, not the first: an app with clients on both sides cannot be judged. `merge` first says which hosts left no
+file. That fails the run, and makes sound histories look broken.
+
+### What a result file keeps
+
+It counts every request by the second, with its wait rounded up by at most 2%. It keeps every write to the keys that `record.max_ops` samples, counters' first and last balances, and every change of cohort.
+To fit, it drops other samples and error messages, and up to 63 in 64 reads and failed checks. If that is not enough, `host` says so.
+Where the time went has up to a third of the file. To fit that, fewer requests are traced, and errors are counted by up to 10 s.
+
+### What a run needs
+
+A host of 160 peers listens on 160 ports, and may need 11,200 descriptors. It signs a ring's past only for its own arcs: as one of 256 hosts of `target-280s` with 40,000 peers, it prepares in 274 s of CPU, which was 74 s on four cores of a 2.8 GHz Xeon. [Version 0.1's runs](figures-of-earlier-releases.md#real-processes) give each peer's memory, disk and CPU.
+
+CPU time includes the lab's wrappers and samples, which cost more over TCP. So compare runs that are shaped alike.
+
+| Scenario | Takes | What happens |
+|---|---|---|
+| `timeline` | 6m55s | 1 MB for each peer, then the peak through a storm and a 30% cut. Cut some hosts' power at 225 s, and start them again by 240 s |
+| `hosts/cut` | 3m10s | the cut and its healing alone, with little data |
+| `hosts/wobble` | 6m55s | the timeline, while a quarter of the budgets swing |
+| `hosts/full-storm` | 14m20s | the storm on 100 peers with 100 MB each and uplinks of 10 and 50 Mbit/s. A peer stores 2.6 GB on average |
+| `hosts/to-2000` | 5m | 8 founders grow to 2,000 peers. Window `grown` has the lookups |
+| `hosts/mixed` | 3m10s | pauses, clock steps, empty and old disks and cuts. Cut hosts' power from 70 to 90 s |
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--data DIR` | the temporary directory | where the peers' disks go; they are removed at the end |
+| `--client-rate` | 1000 | an app that offers more requests a second gets several clients, since one client uses one core |
+| `--load X` | 1 | multiplies every stream's rate. `sim` takes it too |
+| `--max-ops N` | | raises `record.max_ops`, so that more keys are checked. On many hosts, each such write first waits for a sync of the lab's own |
+| `--standbys N`, `--arc-peers N`, `--narrow` | the scenario's | replace its `ring`; have 7 and 16 where it names none. `sim` and `sweep` take them too |
+| `--lookups` | 1 | new clients a second, on each host, that look up a random position |
+| `--fit-threads` | | lets a peer that takes over 40% of a core use them all, as it does outside the lab |
+| `--profile WINDOW` | | writes CPU profiles of that window to `--out`, for `go tool pprof`: of the clients, a coordinator, another voter and a peer with no vote. Hosts may differ in it |
+
+| Flag of `host` | Default | Meaning |
+|---|---|---|
+| `--hosts`, `--index` | required | peer *i* runs on host *i* modulo their number |
+| `--start` | required | when the warm-up begins, in Unix seconds or RFC 3339. Each host first derives every identity and the charter from the seed, and makes its own peers' homes |
+| `--base-port` | 8000 | peers listen from here up, below 16384, only at the address that `--hosts` gives for their host |
+| `--real-network` | | leaves delay and loss to the real network; cuts, routers and links' speeds still apply, with waits of under 2 ms rounded up or down by lot |
+| `--linger` | 25s | how long peers stay up after the read-back, for slower hosts |
+| `--nice` | 19 | how far the peers' priority is below the clients'. Give 0 on a machine that other work shares |
+| `--result-size` | 240KB | what `host-N.result` is thinned down to |

@@ -28,3 +28,19 @@ waits on an intent. Instead a client whose read stays unanswered sends it again 
 Leaving them out would spare an epoch when a standby changes. Naming them gives a peer a certified reason to hold data and a
 certified reason to drop it, and gives `locate` something proved to show. An epoch costs four empty blocks, and proofs skip epochs,
 so we named them.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+The coordinator sends the waiting queries, each with the client's nonce, to the voters, and names the last certified block that touches their keys, or else the last one committed.
+Each voter answers from the state after that block, and signs its hash and the Merkle root of the answers. If the block is not yet committed, the voter
+syncs its certificate first, as a vote to commit it would. So the signatures that prove a read also commit what it saw, and no read waits for a write.
+
+A read takes two round trips, and "not found" has the same proof as any answer. A get also sees past an intent that is decided.
+
+Reads go on the beat: with its proposal, or else in a round of their own. Large answers have their own pace.
+
+While more than f voters have other checkpoints than the gatherer, rounds also list their readers' cards, so that a revoked key is not served.
+
+A round of their own leaves out the farthest voters, but for three spares. On a local network, a heavy one leaves out the slowest, but for one. If it is late, the next 128 go to all.

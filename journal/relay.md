@@ -69,3 +69,21 @@ A web page calls each public peer by [its own door](doors.md), and needs a relay
 - A voter behind NAT still does not summon another. A relay's fault must not become a voter's blame.
 - Recovery still wants one survivor that accepts connections.
 - Copies' questions are still signed, though the session now proves their sender.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| Matter | Rule |
+|---|---|
+| Which relay | one of the 8 public peers nearest the far end. A timeout, over 9% loss or a round trip over 1 s moves the session to the next |
+| For whom | any card holder, over links that the relay already has, and never between two clients |
+| Budget | 2 MB/s for each card, and a quarter of that for one member. Past a quarter of the uplink for one, or half for all, packets wait with the copies. `--upload-limit` caps those, and `--metered` relays only to and from the members of arcs in which it still votes |
+
+Simulated at 80 ms and 1% loss (`go test ./internal/node -run - -bench RelayedArc -benchtime 1x`, and `go test ./internal/link -run Relay -v`):
+
+| | Direct | Relayed |
+|---|---|---|
+| Write, p50 / p99 ms | 265 / 289 | 526 / 723 |
+| Read | 169 / 191 | 341 / 555 |
+| A copy from a 10 Mbit/s uplink, Mbit/s | 9.4 | 8.2 |

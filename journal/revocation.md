@@ -48,3 +48,13 @@ That asks nothing of placement. It does rely on them, but so does any handoff fr
 
 Revoked peers never heard, because everyone who knew refused their handshakes, the steward included. Now the handshake
 completes, carries the checkpoints one way, and ends. Apps get no such notice: a client that hears anything on a link redials at once.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+A revoked voter is cut off at once, and cannot hand its seat over. So `revoke`, and the last `sign`, refuse if an arc would be
+left without a super-majority of voters that can vote, or if one that could seat the peer does not answer: any arc, unless your register has its card. A voter that is copying or has halted does not count. Apps and devices that are named by their files are always revoked at once. For peers:
+
+A peer or app accepts a card from a new steward only once it has the checkpoint that names that steward. One that has slept
+gets it from the first peer that it dials.

@@ -20,3 +20,21 @@ ended kept the mark from its old disk. Neither was seen to give a wrong answer.
 Building the simulator once for each planted bug costs seconds apiece. A removal is instead an expression that is wrapped in a
 switch, and a package's tests are built once with all of them: the 48 for `safety` take 1.3 s. Three first drafts of tests passed
 with their rule removed. Two waited too briefly for a large block, and so saw no vote either way; the third "rule" was only a shortcut.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| It signs | Only if |
+|---|---|
+| a block | its round is higher than any signed before, and not in a term that the voter has left |
+| | its proposal names the certificate of an ancestor at most 4 blocks below. The blocks between follow round by round, or open a term from a certificate as high as any in q timeouts |
+| | if it opens a term, it does so from a certificate as high as any that the voter's own votes and reads rested on. A voter that refuses shows the others that certificate |
+| | within a term, it extends the last block that the voter signed, or a certificate as high as that |
+| a timeout | f + 1 voters of this cohort complained. It reports a certificate as high as any that the voter's votes and reads rested on |
+| a read | no certified block above the one that it names touches its keys, and none ends the epoch |
+| | the named block is committed, or the voter has signed it or a descendant and is still in its term |
+| a block or a read | it knows of no commit at that block's height, or above the blocks that the read accounts for |
+| anything after a start | q voters have said where the arc stands, and the voter has caught up with them |
+
+What a signature promises is on the disk before it is made. A stored certificate is a promise to sit out the rounds above it after a start, so further votes on it need no sync.

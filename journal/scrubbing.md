@@ -36,3 +36,13 @@ and both it and the ballast grow with the store: 24 runs of 24 passed. That also
 
 Making the ballast before Pebble opened created the directory without syncing its parent, so a crash could lose the
 whole store. The store's own crash test caught it.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+Once a day each holder hashes its copy of each arc, and compares that with a manifest that more than f other voters
+sign for the same height. It goes on voting meanwhile. An arc's holders scrub within 30 s of each other, so that they
+can share the voters' scans, and one that was away scrubs when it is back. Scans pause for 10 ms after each 256 KiB,
+which is at most 26 MB/s. A scrub that comes to no verdict is tried again. A peer makes at most one such extra scrub, or one
+prompted by a read, in an hour. Cohorts of fewer than 4 voters do not scrub, since one voter's word would decide.

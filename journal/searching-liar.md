@@ -111,3 +111,49 @@ Each finding was matched to its fault by its story, and not by taking one fix ou
 ## A finding that is the game's fault
 
 Seeds 1086 and 1828 of `copies` report a dead voter that keeps its seat, at 0e599bb too. In both, the two liars had lost their seats to the only two spare peers, so no honest peer was left to take it. The game now has f + 1 spare peers.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Games
+
+| Game | Voters | The liars can |
+|---|---|---|
+| `agreement` | 4 or 7 | as coordinator: begin terms; propose rival, large, misdated or replayed blocks on true or forged certificates; hide certificates and show them later; gather reads |
+| | | as voter: sign anything; report any certificate; answer a fetch with any chain, or "pruned"; turn clients away; replay any message |
+| | | as the network: lose, delay or repeat messages; cut honest peers off, pause them, kill them or cut their power |
+| | | as an app or device: send valid batches at the limits of ops, keys, bytes and groups |
+| `closing` | 4 or 7, under rules 3 to 7 | the same, and end the epoch with other members or rules |
+| `expiry` | 4 or 7 | as in `agreement`, and misstate clocks to cut a lock's ttl short |
+| `quotas` | 4 or 7, of which f or all have a quota that a change of council missed | as in `agreement`, and claim or propose any quota. None may be certified that no honest voter has |
+| `shards` | 4 or 7 | as in `agreement`, and send proposals as shards, some of them of a rival |
+| `carriers` | 7, on full uplinks | blame other carriers, and drop, delay or change their own shards. A write and a read must take one timeout at most |
+| `reign` | 4 or 7 | as coordinators that never stop, on a sound network: serve every batch with one pattern of blocks, dates and certificates; leave kinds of entry out; relay large probes; keep complaints and spend them late |
+| `two-arcs` | 4 or 7, in two arcs | the same, while clients die in mid-transfer |
+| `words` | 4 or 7, in two arcs | as coordinator: guess, graft, strip, replay or withhold signers' words, or race them with the arcs' votes, during a rush on one account. As an app, device or member: give false ones |
+| `edits` | 4 or 7, in two arcs | hand round or propose votes and resolutions without their values |
+| `seats`, `narrow-seats`, `full-seats` | 7 or 10; 19 with 7 standbys, and with 13 | with far accomplices, while honest members die or retire: withhold any kinds of message, or change a field and sign again; send odd contacts; slander members; feign any stance; swear any report; pass the role round; end the epoch on their own choice of reports |
+| `raised-seats` | 7, whose standbys a checkpoint raises from 2 to 5; perhaps only f voters ever have it | as in `seats`, and end the epoch with any number of places |
+| `busy-seats` | 4 or 7, with ten writes a second | show certificates without their blocks; ration true blocks; charge honest voters with neglect |
+| `vacancies` | 10, mostly phones; 13, with liars for standbys | seem to change to a few voters at a time; say "ready" to only some; give false sizes and reports |
+| `copies` | 4 or 7 | during scrubs and a newcomer's copy: keep snapshots alive, ask under others' nonces, pass answers on, withhold and change messages |
+| `heirs` | 4 or 7, all replaced, with f liars in each cohort | while the newcomers lack the last blocks: vouch together for false data, withhold and change messages; honest peers restart |
+| `bridges` | 7 | forge, solicit and withhold bridges |
+| `captured` | 4, all lying, beside an honest arc | name the other arc's holders as members; hand over to any cohort, by lineage, bridge or block; serve copies with spoilt or foreign records and false sizes; commit entries that nobody admitted; add junk; split; prove any answer to the app |
+
+### What counts as harm
+
+| Harm | Judged |
+|---|---|
+| Certificates or proved reads commit different histories, even if one is hidden | after every move |
+| An app's counter, or a read that the liars can prove, is stale or counts an add twice | at every answer |
+| A peer crashes, a founding voter gives up its copy, or an app stores over twice its quota | after every move |
+| A liar gains a place, or a sound voter loses its seat, other than by position | at every handoff, in the games with a sound network |
+| A voter that has gone keeps its seat for over 3 minutes | at the end of those games, while the liars go on lying |
+| A write and a read take over 30 s | once the network has healed. The liars leave, or go on lying |
+| A put, an add and a read take over a minute | three times running, in `reign`, while the liars go on lying |
+| A dead client's accounts stay locked for 2 minutes, or do not add up | at the end of `two-arcs` |
+| An honest transfer, or one with a receipt, is half applied. A false word gains a loan, a member's money, a deadline or a right | at the end of `words` |
+| Honest voters have different data | 70 s after that, in `agreement` and `copies` |
+| The honest arc loses a holder, refuses a write or answers wrongly, a scan misses its key, or junk passes a holder's budget | at the end of `captured`, by the client that was lied to and by a new one |

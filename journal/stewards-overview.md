@@ -24,3 +24,11 @@ A draft with several must keep every saved write in all of them, which each sign
 
 Sixteen arcs are worked on at a time, since each has two sets of connections. With more than 16, the search for a later cohort ends when an arc's statements are in, and not when the draft is ready. The last signer searches again.
 A checkpoint's last signature is refused if any one of its arcs has lost its survivors meanwhile. Running the order again then leaves that arc out.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+The gateway asks about 100 arcs a second, with a lookup and one question each, so a trip round 4,096 arcs takes at least 41 s. All viewers
+share one crawl, and it stops after the trip in which the last viewer left. The chosen arc is asked afresh every 2 s. The lists show 100 arcs each,
+the worst first. The page is tested in Chromium on made-up data for 40,000 peers and 4,096 arcs; it has not met a real ring of that size.

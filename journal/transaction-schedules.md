@@ -85,3 +85,95 @@ the start, when nobody knows that the key is hot, or for an epoch's three empty 
 The median is 1,020 and not 620 because blocks are hundreds of packets long. Each then loses one on the way to nearly every voter, and a
 round takes 187 ms instead of 85. The simulator has no congestion windows, so real TCP at that loss may do much worse. Parity on
 proposals, or smaller evidence, is what to try next.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Across arcs
+
+An attempt commits if and only if every key is covered by a certified yes that is not taken back. A yes locks the arc's keys, absent ones
+too, and stores the signed request as an intent. The client has its answer when it holds every yes, and then sends
+each arc its word, or the others' yeses, to resolve it. One certified no aborts the attempt. Voters refuse evidence from an arc that has none of its keys.
+
+| Schedule | Used | Client waits | Entries, with two arcs |
+|---|---|---|---|
+| all arcs at once | by default | 3 round trips | 4 |
+| one arc first, and the others on its word that it is idle, or else with its yes | for large writes on no busy key, so that overloaded arcs serve the same ones | 1 more, or two votes in a row | 4, or 3 |
+| the busiest arc first, and the others on its word | for adds and inserts on a busy key and one with 4 reads a second and an eighth of its load, or any if it is not read itself | 3.5 | 4 |
+| one arc last, once the others' blocks are certified | for a busy key | 4.5 | 4 |
+| one arc last, given the signer's word | for a key with 16 transactions a second, or 40 reads | 6 | 3 |
+| one arc last, given the others' yeses | for such a key where no word counts, or one that a member may not lock | 5.5 | 3 |
+
+The last arc has the others' yeses by the time that its own is committed, so its intent is hardly in any read's way. Given them
+or the word beforehand it places none, and then no other arc's outage can freeze its keys.
+
+Only a coordinator sees all of a key's traffic, so it says which keys are busy, and a new client does as well as an old one. If several arcs have one, the busiest goes last.
+One that goes first takes an intent, so the other's outage can freeze it.
+
+Coordinators also tell each other of their votes, which saves half a round trip where no word is awaited.
+
+An intent waits for its other arcs, so the client signs only once each has committed a block in the last 10 s. If it has seen none, a holder shows one, in one round trip. A quiet arc runs a probe, in three.
+So must an arc that has been silent for 1.5 s, and all arcs for a while after a timeout.
+
+### The signer's word
+
+| Secret | Means | An honest signer shows it |
+|---|---|---|
+| a position's | it has a yes | to resolve intents, or to the arc that votes last, once that has shown a new block |
+| the other | the attempt is taken back | if it has shown none, and an arc has been silent for 1.5 s or the call times out |
+
+So a plain yes is *provisional*, and proves nothing to another arc or in a receipt. A finisher makes it *firm* by showing that every other arc has answered, and it then cannot be taken back.
+A receipt has the resolutions' results in its place. Members' writes, loans, pins, large writes and those that ask for a receipt at once have no hash locks, and their yeses are final.
+
+A false word applies part of a transaction that its signer may write in full, or shows a get a value and then takes that back. It gets no receipt, and excuses no deadline.
+
+| An arc goes out | Keys in the others |
+|---|---|
+| while all vote at once, or before the last has its word | are free within 2 s |
+| in the half second after it got the word, or as the signer is cut off, or in an attempt with no hash locks | take only adds that fit either way, until it is back |
+
+### Locks
+
+| | `exists` | read | `add` | `append` | other write |
+|---|---|---|---|---|---|
+| `exists` | share | share | share | share | |
+| read | share | share | | | |
+| `append` | share | | | | |
+
+In escrow, an add gets a yes if every bound, its own and the pending ones', holds however the pending adds end. It
+gets a no if its bound fails however they end, and otherwise waits. Appends avoid queueing by going last, which only one arc can.
+
+Age settles a conflict. A request waits for younger intents, and keeps further ones off the key. A write waits 1.2 s for older ones too, unless another arc says that its intent is in an older request's way.
+Otherwise it is refused, and tried again with the same age. No reader joins others' locks while a write waits.
+
+### Reads and intents
+
+A get whose key has an intent that writes it waits until the coordinator holds the votes or the word that decide the attempt, and not for the
+block that resolves it. Each voter checks those votes, applies the resolution to a scratch copy, and signs the answer from that.
+Gets wait during about 2 round trips, or 3.5 to 5 if one arc goes last.
+
+Listings wait for the block, and so does a get that asks for a mark or meets an insert. A lone get learns the newest pending insert, and asks again to wait only up to that. A scan's page ends before a locked key, unless that is its first. While a read waits, the coordinator holds new intents on its key back for up to 1.2 s, unless one there has lasted that long.
+
+### Reads of several arcs
+
+The client reads all the arcs in rounds, with no lock. Versions never repeat, so it has one instant's answer when two rounds agree, or when three do in all arcs but one.
+An absent key goes by its arc's count of deletions, which takes a further round. Large values are fetched only once.
+
+If four arcs change in one round, the read goes as a transaction. After a quarter of the timeout, three will do, or two and then any in the next round. So does one with checks, or whose keys were all lately slow to lock. It locks only once every arc has committed a block for it
+within the last 1.5 s.
+
+### Sharing an arc
+
+Apps get equal bytes of a full block. Withdrawals, and votes that have spent half their life in the queue, take turns apart from an app's new work. An app with a backlog is refused more.
+
+### When the client dies
+
+After 1.5 s, the coordinator of an arc with an intent collects the missing votes with the stored request and resolves
+it. It waits up to 5 s while clients are slow.
+A coordinator may lie, so the other voters do the same after 20 s, 5 s apart. They also see to expired votes that it has left for three hours.
+If the signer's card has expired or been revoked meanwhile, the keys stay locked until the attempt's deadline,
+which is at most a minute away. While another of the transaction's arcs has no super-majority, they stay locked.
+
+An applied yes is kept past its hour until each other arc certifies a horizon: a deadline up to which it has no
+intent left.

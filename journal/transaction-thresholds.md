@@ -78,3 +78,70 @@ A request that meets only younger intents waits at the coordinator for up to 1.2
 state, and all that time it keeps younger intents off the key. One that meets an older intent is refused at once if it may hold
 locks elsewhere, and the client makes a new attempt with the same age. If its clock is ahead of its arcs' time, it first corrects that age by what they have certified. Senders state their own ages, so no age lets a reader
 join other readers' locks while a write waits for the key, as one across arcs does from its fifth attempt. If the arc's time stands still, a wait for a key that has become free ends when it has turned one attempt away.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+### Keys
+
+| Kind | Ops | Notes |
+|---|---|---|
+| value | `put` | |
+| counter | `add` | 64 bits. An absent counter is 0. Passing `min` or `max`, or overflowing, is `check_failed` |
+| list | `append`, `remove`, `replace`, `trim` | Item ids only grow. `trim` drops items up to and including an id. A missing item is `check_failed`. A get in a transaction that only reads gives a mark, which changes with all but appends and caps, and a `remove` can require it |
+| collection | `insert`, `trim` | Both share their lock. An entry's id comes from the block that applies it |
+
+`get` and `delete` work on any kind. Any other op on a key of the wrong kind is `invalid`: delete the key first.
+Versions and item ids come from the block's height, so they never repeat, even after a delete. An `add` returns no
+balance or version if it was held in escrow, or met another that was; add a `get` to the transaction to have them.
+
+Keys have limits, and any can expire.
+
+A value over 512 bytes is stored apart from its key's *head*, which has its hash, so only a read of the value touches it. A transaction with checks
+signs its values by their hashes too. If a check fails, its block leaves them out. Voters refuse a block that leaves out one that is needed.
+
+*Chores* are a split's census and recount, expiry, and transactions of 64 deletes or more. While an arc has other writes, they take a quarter of its time.
+
+### Room
+
+Everything that an app stores counts: its keys, and its overhead of remembered requests, intents and deleted items that await removal.
+A quota is for the whole ring. Each arc begins with its share by width, a quarter for a quarter of the ring, and borrows when it needs more.
+On a card of version 0.1, the quota is for each arc.
+
+Even a delete must be remembered, so an app that has no room may overdraw a little for what does not grow its keys.
+
+| Request | Against a quota | In a full arc |
+|---|---|---|
+| grows the app's keys | keys, pending ones too, stay within the arc's allowance: its share, and its loans | only from the reserve |
+| overwrites, adds, or fails a check | overhead may pass what is left by 4 MiB | 4 MiB more than when the arc filled |
+| frees more than it stores in that arc, a made-up id included, or reads in one arc | always served | always served |
+
+The rest gets `full`. Refusals leave a mark for up to a minute, and an app that passes 8 MiB with those gets no answer until they lapse.
+After an outage, marks last until the arc's time has settled.
+
+A full arc keeps a reserve of 1/32 of its size, so that one app cannot fill it for the others. An app that holds half of the arc gets none
+of it, and any other may take no more than it leaves.
+
+Pending intents can carry a group somewhat past its limit. A new arc counts its apps' keys afresh, in chores, and until it has done so an app
+can add up to its allowance again. An app that is over its allowance in one half of a split, by its keys or by what was lent from there, keeps what it has. So splits can take it past its quota.
+
+### Reservations
+
+An import reserves a level in each arc. Its app may grow to that even in a full arc, and holders count it as stored, though not towards splits or seats.
+Over 4 MiB more than the app has is granted only if the arc is still not full 30 s after the ask. A level may pass the app's allowance by its share and 4 MiB.
+A split divides it by where the file's keys lie. It names one run, whose writes check that, and lapses a day after its last renewal.
+
+### Loans
+
+| Question | Answer |
+|---|---|
+| When is a write `full`? | When 128 in a row had nothing. If an arc that it asked gave no answer, or at its timeout loans were still coming or under 32 had answered, it is `unavailable`, and a retry carries on |
+| What about a large transaction across arcs? | Each arc stores the whole request, up to twice, until it is resolved, and what passes 4 MiB there counts against the quota. Each that refuses says what it needs, and the client leaves it that much. If they cannot all have that room, it is `full` and must be split |
+| What if writers compete for the last room? | One that is refused again waits for a random while, and borrows no more unless the other arcs offer all that it lacks |
+| Do loans pile up? | No: an arc that can repay a loan does so before it lends |
+| Who may borrow? | Any card that may write. A device of a few groups borrows only for those |
+
+### Work
+
+A block ends after 32 MiB of work, and a page of keys after 4 MiB, so that may be empty and yet have a next.

@@ -77,3 +77,15 @@ The peers that seemed to hold nothing were mostly standbys, which write about 16
 | Logging no state, and running the blocks again at a start | a third | the store would depend on the rules |
 
 Fewer rounds a second would cut every part at once.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| What | First | Then | Rewritten |
+|---|---|---|---|
+| Blocks | a log of about `--memory` bytes | blob files, if they outlast it | never |
+| Heads, request ids and small values | the log | tables | by each compaction |
+| Values over 400 bytes | the log | blob files, which tables point into | once a table points into 480 files, a quarter of the files' bytes are dead, or a purge comes |
+
+With little room, a tenth may be dead. An earlier release's store opens as it is, and its values move as compactions come to them.

@@ -42,3 +42,13 @@ The doubt is stored, so a second restart does not end it.
 In 300 random returns to snapshots, among phones and across handoffs, no answer was old. In 5 only a standby was sound, and lacked the block that had committed the last write. The arc then refused until `recover`, which kept that write.
 In 3 of the first 200 the last sound voter was a phone that nobody fetched from, so a voter that waits now asks every member.
 At first `found` left no witness, so a new ring waited for every founder.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| It hears | When that happens |
+|---|---|
+| from 13 of 19 voters, itself included, of whom 7 are still voting. After a reboot 10 must be, or just half if they have the last seat | the arc went on without it |
+| from every voter and standby, that none has halted. A revoked one is left out, except after a reboot | all of them are back. A voter that knows that its disk went back also needs 7 that are voting |
+| of a checkpoint under 12 hours old that accepts the outage. After a reboot, it must have been drafted since the peer started | some are gone for good, and the stewards run `ringcohort checkpoint --accept-outage`. Its age counts from the draft, so all must sign within that time. It holds for every arc. First recover any arc with under 7 voters left |

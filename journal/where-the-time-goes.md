@@ -69,3 +69,38 @@ A second sweep, tried only if the first fails, treats balances with close versio
 
 The real run's record was not kept, so it was not tried. Transactions of such an account are still often left out of `strictly_serializable`: 34% were covered on the first seed.
 `--max-ops` checks more keys than the scenario's quarter. It is not the default, since on many hosts each checked write first waits for a sync of the lab's own.
+
+## The rules in detail
+
+The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
+
+| Figure | Is |
+|---|---|
+| writes, reads, refused | for each arc: steps of transactions in committed blocks, queries taken as coordinator, and requests turned away for lack of time |
+| backlog | how long a coordinator's next message would wait for its pacer, and then in its modem. It is sampled up to 20 times a second |
+| uplink | what it sent, as a share of the rate that it has measured or paces at. A coordinator's covers only the time in that role |
+| stalled | the time in which a timer was over 10 ms overdue: the machine had no core for the peer, or the peer was too busy |
+
+Waits go into histograms whose buckets are an eighth of their value wide, or 0.25 ms. `status` and `health` cover the last 30 to 60 s.
+Any card holder can ask a holder for its arc's figures, as it can for the arc's height and size. They are that holder's word.
+
+### Why an arc is slow
+
+| Cause | Is named when |
+|---|---|
+| load | it has three times the median arc's requests, and 20 a second or more; or it turns requests away, and no other cause explains that |
+| starved host | the peer stalled for a tenth of the time. The lab adds a host that lost 15% of its time to others, or whose cores were 85% taken |
+| slow disk | a sync takes 40 ms on average, in a peer that is not starved |
+| full uplink | it was 70% busy, or the backlog was 20 ms on average in a peer that is not starved |
+| fault, handoff, another arc | only the lab names these: a cut or a lost coordinator; a new epoch; a coordinator that also votes in a busy arc, or locks |
+
+`health` asks one holder, the coordinator if it answers, so it sees only that peer's disk, uplink and stalls. The lab sees every voter's, and goes by the slowest of the quickest super-majority.
+
+### A client
+
+A reply's or an error's `Spent` splits one call. The client cannot tell the arc's own time from the way there and back.
+The lab can, by matching the first four bytes of an attempt's hash at both ends.
+
+### What it costs
+
+`BenchmarkABlock` in `internal/spent` does all that a coordinator counts for one block: 3.4 µs on a 2.8 GHz Xeon. The journal has its share of a real peer's CPU.

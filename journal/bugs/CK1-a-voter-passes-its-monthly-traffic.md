@@ -1,6 +1,8 @@
 # CK1: a voter that nobody relieves passes its monthly traffic
 
-**Open.** A voter goes on sending and receiving past its `--monthly-traffic` if no other peer can take its seat. Its `status` shows the count.
+**Open.** A voter passes its `--monthly-traffic` if no other peer can take its seat.
+
+**In full.** A voter goes on sending and receiving past its `--monthly-traffic` if no other peer can take its seat. Its `status` shows the count.
 
 **Concerns** volunteers.
 

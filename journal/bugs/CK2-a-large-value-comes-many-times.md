@@ -1,6 +1,8 @@
 # CK2: on a slow line, a large value comes many times over
 
-**Open.** If a value, or a page of a list, takes longer than the timeout to cross a client's line, several voters send it at once, even in a cohort of 4. With 4 voters at 2 Mbit/s, a watch of a 1.5 MB list took 24 to 78 s and 6 to 19 MB to give its first state. With 19 at 1 Mbit/s, a watch of 1 MiB can take minutes to give its first state, and download ten times that or more. Nothing is lost.
+**Open.** On a line too slow to carry a value within the timeout, a read or a watch downloads it many times, and can take minutes.
+
+**In full.** If a value, or a page of a list, takes longer than the timeout to cross a client's line, several voters send it at once, even in a cohort of 4. With 4 voters at 2 Mbit/s, a watch of a 1.5 MB list took 24 to 78 s and 6 to 19 MB to give its first state. With 19 at 1 Mbit/s, a watch of 1 MiB can take minutes to give its first state, and download ten times that or more. Nothing is lost.
 
 **Concerns** apps.
 

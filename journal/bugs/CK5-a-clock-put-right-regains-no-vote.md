@@ -1,6 +1,8 @@
 # CK5: a voter whose clock is put right does not get its vote back
 
-**Open.** A voter that gave up its seat for a wrong clock may have no vote until the next churn once the clock is right, so the voters are not the nearest peers. Nothing is lost, and every seat is filled.
+**Open.** A peer whose clock is put right may have no vote until the next churn.
+
+**In full.** A voter that gave up its seat for a wrong clock may have no vote until the next churn once the clock is right, so the voters are not the nearest peers. Nothing is lost, and every seat is filled.
 
 **Concerns** volunteers.
 

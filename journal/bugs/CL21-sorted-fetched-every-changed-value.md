@@ -1,6 +1,8 @@
 # CL21: `Sorted` can fetch every changed value of a page's group
 
-**Open.** If over 128 of a sorted page's keys change while it is read, or other keys of its range keep changing, the call fetches all of the group's changed values. On a line slower than the writes it ends `unavailable`. A smaller page or a narrower prefix makes that rarer.
+**Open.** A sorted page of keys that keep changing can be `unavailable` on a slow line. Ask for a smaller page.
+
+**In full.** If over 128 of a sorted page's keys change while it is read, or other keys of its range keep changing, the call fetches all of the group's changed values. On a line slower than the writes it ends `unavailable`. A smaller page or a narrower prefix makes that rarer.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # CL25: after peers restart, an HTTPS page cannot use healthy arcs for five minutes
 
-**Open.** After a small cohort's peers restart, even one at a time, a page that may not use WebSocket can get `unavailable` for that arc for up to five minutes, while it still reaches other arcs. Nothing is lost.
+**Open.** After an arc's peers restart, a web page that may not use WebSocket can find it `unavailable` for five minutes.
+
+**In full.** After a small cohort's peers restart, even one at a time, a page that may not use WebSocket can get `unavailable` for that arc for up to five minutes, while it still reaches other arcs. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # CP1: many small writes fill a slow home's uplink queue
 
-**Open.** If many callers write values of about 10 kB over a slow uplink with a deep buffer, everything in that home waits for seconds. Nothing is lost. Use fewer callers.
+**Open.** Many callers that write 10 kB values over a slow uplink can delay everything in that home by seconds.
+
+**In full.** If many callers write values of about 10 kB over a slow uplink with a deep buffer, everything in that home waits for seconds. Nothing is lost. Use fewer callers.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # CP2: newcomers on slow lines take minutes to catch up with a burst
 
-**Open.** A newcomer with a 2 Mbit/s downlink can take six minutes to catch up with a burst of large values that its line could carry in one. Its seat stays empty meanwhile. Nothing is lost.
+**Open.** A newcomer on a slow downlink can take minutes too long to catch up with a burst of large values.
+
+**In full.** A newcomer with a 2 Mbit/s downlink can take six minutes to catch up with a burst of large values that its line could carry in one. Its seat stays empty meanwhile. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # CP3: an arc that has run out of standbys refills no faster than any other
 
-**Open.** Where holders go faster than a trickle replaces them, as in a ring of mostly phones, an arc can run out of standbys. Its next lost voter's seat then waits for a copy. Nothing is lost.
+**Open.** Where holders go faster than they are refilled, as among phones, an arc runs out of standbys.
+
+**In full.** Where holders go faster than a trickle replaces them, as in a ring of mostly phones, an arc can run out of standbys. Its next lost voter's seat then waits for a copy. Nothing is lost.
 
 **Concerns** stewards.
 

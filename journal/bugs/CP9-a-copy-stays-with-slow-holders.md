@@ -1,6 +1,8 @@
 # CP9: a copy stays with the slow holders that heard of it in time
 
-**Open.** A copy uses only the voters that heard of it in time. If those have slow uplinks, it can take many times as long as it need. Nothing is lost.
+**Open.** A copy can stay with slow holders, and take many times as long as it need.
+
+**In full.** A copy uses only the voters that heard of it in time. If those have slow uplinks, it can take many times as long as it need. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # CR19: an arc whose disks all go back behind its anchor cannot be recovered
 
-**Open.** If all of an arc's disks go back to before a handoff or recovery that a checkpoint has named since, the arc stays out until a newer disk is put back. `recover --accept-loss` says that no voter answered, and `checkpoint --reanchor` refuses. Nothing wrong is served.
+**Open.** An arc stays out, and cannot be recovered, if all of its disks go back to before the cohort that the newest checkpoint names.
+
+**Past the bound.** If all of an arc's disks go back to before a handoff or recovery that a checkpoint has named since, the arc stays out until a newer disk is put back. `recover --accept-loss` says that no voter answered, and `checkpoint --reanchor` refuses. Nothing wrong is served.
 
 **Concerns** stewards.
 

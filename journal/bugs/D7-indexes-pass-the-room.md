@@ -1,6 +1,8 @@
 # D7: room does not allow for indexes
 
-**Open.** An arc of very small keys grows for a while after a split, even if it is full. Such keys can also take twice what they count for in a quota.
+**Open.** Very small keys can take twice the room that they count for, and their arc can grow after a split though it is full.
+
+**In full.** An arc of very small keys grows for a while after a split, even if it is full. Such keys can also take twice what they count for in a quota.
 
 **Concerns** volunteers.
 

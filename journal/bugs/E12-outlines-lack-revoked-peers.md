@@ -1,6 +1,8 @@
 # E12: a device with only a checkpoint's outline talks to revoked peers
 
-**Open.** For its first minute, a device whose file has only the outline of a large checkpoint talks to the peers that it revoked. They can misdirect it and see its address, but prove nothing false.
+**Open.** For its first minute, a new device in a large ring may talk to revoked peers. They can misdirect it and see its address, but prove nothing false.
+
+**In full.** For its first minute, a device whose file has only the outline of a large checkpoint talks to the peers that it revoked. They can misdirect it and see its address, but prove nothing false.
 
 **Concerns** security.
 

@@ -1,6 +1,8 @@
 # E32: with no standby left, a seat waits for a copy
 
-**Open.** If a storm takes more of an arc's voters than it has standbys left, their seats wait for copies. That can take more than the promised minute, and each copy that ends can change the cohort. The arc bears fewer absences meanwhile. Nothing is lost.
+**Open.** If a storm takes more voters than the arc has standbys, it can take over the promised minute to settle.
+
+**In full.** If a storm takes more of an arc's voters than it has standbys left, their seats wait for copies. That can take more than the promised minute, and each copy that ends can change the cohort. The arc bears fewer absences meanwhile. Nothing is lost.
 
 **Concerns** volunteers.
 

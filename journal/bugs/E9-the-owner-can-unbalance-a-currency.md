@@ -1,6 +1,8 @@
 # E9: voters take any balance from the app's own key
 
-**Open.** An altered client with an app's own key can make a currency's balances sum to other than 0. No member or device can, and nor can an import.
+**Open.** An altered client with the app's own key can make a currency's balances sum to other than 0.
+
+**Past the bound.** An altered client with an app's own key can make a currency's balances sum to other than 0. No member or device can, and nor can an import.
 
 **Concerns** security.
 

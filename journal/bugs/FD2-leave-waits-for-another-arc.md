@@ -1,6 +1,8 @@
 # FD2: `leave` waits for an arc that the peer never held
 
-**Open.** `leave` hands everything over, but does not end while any nearby arc is out. It names that arc, and says whether the peer can be stopped.
+**Open.** `leave` does not end while a nearby arc is out. It says whether the peer can be stopped.
+
+**In full.** `leave` hands everything over, but does not end while any nearby arc is out. It names that arc, and says whether the peer can be stopped.
 
 **Concerns** volunteers.
 

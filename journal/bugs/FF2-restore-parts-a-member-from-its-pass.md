@@ -1,6 +1,8 @@
 # FF2: a restore parts a member from its pass
 
-**Open.** If a backup has a member at another address than the app does, `import --replace` leaves its pass with no rights until it is reset. The import names those members.
+**Open.** After `import --replace`, a member whose address differs in the backup has no rights until it is reset. The import names it.
+
+**In full.** If a backup has a member at another address than the app does, `import --replace` leaves its pass with no rights until it is reset. The import names those members.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # FG1: two stewards could put each other out if a cut began just as one published
 
-**Open.** Where half of the council or less can sign, two stewards can still put each other out across a cut if the first arc's notice is erased by a stolen admission key or a recovery with `--accept-loss`.
+**Open.** If half of the council or less can sign, two stewards can put each other out across a cut, given a stolen admission key or a lossy recovery.
+
+**Past the bound.** Where half of the council or less can sign, two stewards can still put each other out across a cut if the first arc's notice is erased by a stolen admission key or a recovery with `--accept-loss`.
 
 **Concerns** security.
 

@@ -1,6 +1,8 @@
 # FJ10: survivors that went back to before their halt let the replaced generation serve
 
-**Open.** A recovery can be undone by one faulty survivor more than `recover` says that it bears, and a survivor whose disk goes back to before its halt counts as one. With 4 survivors of 7, one such disk and one liar let the replaced cohort serve old values and confirm writes that are lost.
+**Open.** A recovery is undone, and later writes are lost, if one survivor more is faulty than `recover` said that it bears. A survivor whose disk goes back counts as faulty.
+
+**Past the bound.** A recovery can be undone by one faulty survivor more than `recover` says that it bears, and a survivor whose disk goes back to before its halt counts as one. With 4 survivors of 7, one such disk and one liar let the replaced cohort serve old values and confirm writes that are lost.
 
 **Concerns** saved data.
 

@@ -1,6 +1,8 @@
 # FN3: peers with the right time decline an arc whose voters' clocks are wrong together
 
-**Open.** If a super-majority of an arc's voters are over 5 minutes out together, as a ring's only founder can be, peers with the right time decline the arc and warn. It then replaces no voter until those clocks are put right, though `health` calls it healthy.
+**Open.** If most of an arc's clocks are over 5 minutes out together, it replaces no voter, and `health` does not say so.
+
+**In full.** If a super-majority of an arc's voters are over 5 minutes out together, as a ring's only founder can be, peers with the right time decline the arc and warn. It then replaces no voter until those clocks are put right, though `health` calls it healthy.
 
 **Concerns** stewards.
 

@@ -1,6 +1,8 @@
 # FO2: a stage that filled the disk is not given up when the arc shrinks
 
-**Open.** A voter that returns to an arc which has outgrown its disk fills that disk with part of a copy. It can then stay behind though the app deletes enough keys, and its arc bears one absence fewer until room is freed or a peer is added. Nothing is lost.
+**Open.** A voter whose arc outgrew its disk while it was away can stay behind, even after keys are deleted.
+
+**In full.** A voter that returns to an arc which has outgrown its disk fills that disk with part of a copy. It can then stay behind though the app deletes enough keys, and its arc bears one absence fewer until room is freed or a peer is added. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # FO3: dead standbys hold an upgraded arc's rules back
 
-**Open.** If standbys die just before an upgrade that needs no stop, and that is much of a small ring, their arc keeps the old rules until they lose their places. That took over 7 minutes, and by the code can take an hour. The arc serves meanwhile. The upgrade to this release is not of that kind.
+**Open.** Standbys that die just before an upgrade with no stop can keep their arc on the old rules for an hour.
+
+**In full.** If standbys die just before an upgrade that needs no stop, and that is much of a small ring, their arc keeps the old rules until they lose their places. That took over 7 minutes, and by the code can take an hour. The arc serves meanwhile. The upgrade to this release is not of that kind.
 
 **Concerns** stewards.
 

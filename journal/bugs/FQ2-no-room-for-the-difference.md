@@ -1,6 +1,8 @@
 # FQ2: a voter with no room for what it missed keeps its seat, and never votes
 
-**Open.** A voter that has missed many overwrites needs room for the new values beside the old. If its disk lacks that, it waits and casts no vote, although the arc itself would fit. If no other peer can take its seat, the arc can spare one voter fewer until room is freed or a peer is added. Its `status` says so, and nothing is lost.
+**Open.** A voter that missed many overwrites casts no vote if its disk lacks room for both the old values and the new.
+
+**In full.** A voter that has missed many overwrites needs room for the new values beside the old. If its disk lacks that, it waits and casts no vote, although the arc itself would fit. If no other peer can take its seat, the arc can spare one voter fewer until room is freed or a peer is added. Its `status` says so, and nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # FU1: a peer's own control listener can hold the port that it must open
 
-**Open.** About once in 28,000 first starts behind a router, a peer's control listener gets the number of its port for UDP. `status` then says `address already in use`, and others reach the peer only through relays. A restart cures it.
+**Open.** About one first start in 28,000 behind a router says `address already in use`. Restart the peer.
+
+**In full.** About once in 28,000 first starts behind a router, a peer's control listener gets the number of its port for UDP. `status` then says `address already in use`, and others reach the peer only through relays. A restart cures it.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # FU2: a deleted value can outlast a purge that begins during a scrub
 
-**Open.** If a peer's purge begins while its daily scrub reads an idle arc, values that were deleted before the scrub can stay in its files until the next purge, 12 hours later, or until the first purge after an arc has changed. They are sealed, and no read gives them.
+**Open.** A deleted value can stay in a peer's files, sealed, for 12 hours longer than promised.
+
+**In full.** If a peer's purge begins while its daily scrub reads an idle arc, values that were deleted before the scrub can stay in its files until the next purge, 12 hours later, or until the first purge after an arc has changed. They are sealed, and no read gives them.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # HE2: a first read of two busy arcs takes most of its time
 
-**Open.** On a rough network, a client's first read of keys in two arcs that keep changing can take 4 s, and sometimes times out. Try it again, which is quicker. Nothing is lost.
+**Open.** On a rough network, a client's first read of busy keys in two arcs can time out.
+
+**In full.** On a rough network, a client's first read of keys in two arcs that keep changing can take 4 s, and sometimes times out. Try it again, which is quicker. Nothing is lost.
 
 **Concerns** apps.
 

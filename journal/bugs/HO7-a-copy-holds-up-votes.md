@@ -1,6 +1,8 @@
 # HO7: a piece of a copy holds up a slow voter's votes
 
-**Open.** If an arc needs a voter whose uplink is far below the [minimum](R233-one-megabit.md), writes can time out while that voter sends a newcomer a large value. Nothing is lost.
+**Open.** Writes can time out while a needed voter on a very slow uplink sends a large value to a newcomer.
+
+**In full.** If an arc needs a voter whose uplink is far below the [minimum](R233-one-megabit.md), writes can time out while that voter sends a newcomer a large value. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # J13: retired keys can borrow the signature of a wiped voter
 
-**Open.** If a retired cohort's keys have leaked, a voter that hears only from their holders counts as a liar, if it has lost its whole home but for its key and card, or has lost `data/` and never had the checkpoint. With f true liars, they can prove false answers to a client that has the newest checkpoint.
+**Open.** A wiped voter that hears only from thieves of a retired cohort's keys counts as a liar, so f true liars can then prove false answers.
+
+**Past the bound.** If a retired cohort's keys have leaked, a voter that hears only from their holders counts as a liar, if it has lost its whole home but for its key and card, or has lost `data/` and never had the checkpoint. With f true liars, they can prove false answers to a client that has the newest checkpoint.
 
 **Concerns** security.
 

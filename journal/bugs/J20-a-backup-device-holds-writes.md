@@ -1,6 +1,8 @@
 # J20: a backup device can hold its app's writes back
 
-**Open.** Whoever has a file from `device --backup` can hold each arc's writes back for 30 s in every 10 minutes, keep other backup devices from taking snapshots, and move its quota between arcs, until the stewards revoke it.
+**Open.** A thief with a `--backup` device's file can hold the app's writes back for 30 s in every 10 minutes, until it is revoked.
+
+**In full.** Whoever has a file from `device --backup` can hold each arc's writes back for 30 s in every 10 minutes, keep other backup devices from taking snapshots, and move its quota between arcs, until the stewards revoke it.
 
 **Concerns** security.
 

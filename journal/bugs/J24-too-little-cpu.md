@@ -1,6 +1,8 @@
 # J24: a ring with far too little CPU answers almost nothing
 
-**Open.** If many peers share a machine that has far less CPU than they need, their arcs can leave some apps with no answer at all for tens of seconds. Nothing saved is lost.
+**Open.** Many peers on a machine with far too little CPU can leave some apps unanswered for tens of seconds.
+
+**In full.** If many peers share a machine that has far less CPU than they need, their arcs can leave some apps with no answer at all for tens of seconds. Nothing saved is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # J28: an app with no room for a refusal's mark got no verdict
 
-**Open.** If one arc's clocks are over half an hour ahead and it goes out, a client with a write in doubt across it cannot use that write's keys in other arcs until it is back. Nothing is lost.
+**Open.** A write in doubt can keep its keys unusable while one of its arcs is out, if that arc's clocks were over half an hour ahead.
+
+**In full.** If one arc's clocks are over half an hour ahead and it goes out, a client with a write in doubt across it cannot use that write's keys in other arcs until it is back. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # J39: in a cut, keys whose own arc serves are refused
 
-**Open.** If an arc goes out in the middle of a transaction that its sender cannot take back, the keys in other arcs take only adds until it returns. That is a payment with a busy account there, a member's, or one whose sender is cut off too. Nothing is lost.
+**Open.** If an arc goes out in the middle of a payment, the account in the other arc may take only adds until it is back.
+
+**In full.** If an arc goes out in the middle of a transaction that its sender cannot take back, the keys in other arcs take only adds until it returns. That is a payment with a busy account there, a member's, or one whose sender is cut off too. Nothing is lost.
 
 **Concerns** apps.
 

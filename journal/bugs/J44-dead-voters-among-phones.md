@@ -1,6 +1,8 @@
 # J44: an arc among phones keeps dead voters past the minute
 
-**Open.** If a storm takes all of an arc's standbys and six of its voters, where three quarters of the peers are behind NAT on slow uplinks, dead voters can keep their seats for longer than the promised minute. The arc bears no further absence meanwhile. Nothing is lost.
+**Open.** Among mostly phones, dead voters can keep their seats for over a minute after a storm that takes all standbys.
+
+**In full.** If a storm takes all of an arc's standbys and six of its voters, where three quarters of the peers are behind NAT on slow uplinks, dead voters can keep their seats for longer than the promised minute. The arc bears no further absence meanwhile. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # J45: a flood from many clients fails another app's writes
 
-**Open.** If hundreds of clients flood an arc on home lines, another app loses many of its writes there to timeouts, and a new client most. Nothing saved is lost.
+**Open.** While hundreds of clients flood an arc, many of another app's writes there time out.
+
+**In full.** If hundreds of clients flood an arc on home lines, another app loses many of its writes there to timeouts, and a new client most. Nothing saved is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # J47: heavy audits fail some payments
 
-**Open.** If two busy accounts in different arcs are read together ten times a second, up to a tenth of the payments between them time out. Nothing is lost.
+**Open.** If two busy accounts are read together ten times a second, up to a tenth of the payments between them time out.
+
+**In full.** If two busy accounts in different arcs are read together ten times a second, up to a tenth of the payments between them time out. Nothing is lost.
 
 **Concerns** apps.
 

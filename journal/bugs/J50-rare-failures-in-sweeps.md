@@ -1,6 +1,8 @@
 # J50: rare failures in sweeps
 
-**Open.** Rarely, a peer that joins amid much churn has its copy in time, and yet only stands by while a farther peer votes. Also rarely, a peer takes over 30 s to learn of a newcomer. Nothing is lost.
+**Open.** Rarely, a peer that joins amid churn only stands by, though it is due a vote.
+
+**In full.** Rarely, a peer that joins amid much churn has its copy in time, and yet only stands by while a farther peer votes. Also rarely, a peer takes over 30 s to learn of a newcomer. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # K1: one stale or lying holder got an arc anchored out of reach
 
-**Open.** If an arc was recovered twice, and the recovery with the higher epoch then loses all of its holders, neither `checkpoint --reanchor` nor `recover` brings the other back. The arc stays out, though its holders run.
+**Open.** If an arc was recovered twice, and the winning side loses all of its holders, the other cannot be brought back.
+
+**In full.** If an arc was recovered twice, and the recovery with the higher epoch then loses all of its holders, neither `checkpoint --reanchor` nor `recover` brings the other back. The arc stays out, though its holders run.
 
 **Concerns** stewards.
 

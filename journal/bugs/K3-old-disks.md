@@ -1,6 +1,8 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some witness fails to show it, as after a reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
+**Open.** An arc serves older data, and loses saved writes, if all of its holders go back to snapshots and reboot, or most do with their machines' memory.
+
+**Past the bound.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some witness fails to show it, as after a reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
 
 **Concerns** saved data.
 

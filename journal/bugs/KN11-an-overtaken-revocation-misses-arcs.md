@@ -1,6 +1,8 @@
 # KN11: a revoked key goes on writing in arcs that heard of a raised threshold first
 
-**Open.** If a key is revoked during a cut while the council's threshold is raised on the other side, the arcs there go on taking its writes after the cut heals. `revoke` exits 75 and names them. That lasts until another steward repeats the revocation.
+**Open.** A key that is revoked during a cut, while the council's threshold is being raised, can go on writing in some arcs. `revoke` names them, and another steward must repeat it.
+
+**In full.** If a key is revoked during a cut while the council's threshold is raised on the other side, the arcs there go on taking its writes after the cut heals. `revoke` exits 75 and names them. That lasts until another steward repeats the revocation.
 
 **Concerns** security.
 

@@ -1,6 +1,8 @@
 # KN15: a voter that nobody relieves passes its capacity (also J26)
 
-**Open.** A voter stores more than its `--capacity` if no other peer can take its seat. Its `status` warns.
+**Open.** A voter stores more than its `--capacity` if no other peer can take its seat.
+
+**In full.** A voter stores more than its `--capacity` if no other peer can take its seat. Its `status` warns.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # LO1: reads wait for the payer's word
 
-**Open.** A read of an account that is being paid from another arc waits for the payer's word, up to a round trip longer than the arcs need. If the payer dies just then, it waits about 3 s.
+**Open.** A read of an account that is being paid waits an extra round trip, or 3 s if the payer dies just then.
+
+**In full.** A read of an account that is being paid from another arc waits for the payer's word, up to a round trip longer than the arcs need. If the payer dies just then, it waits about 3 s.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # MS91: `health` sees only the coordinator's uplink
 
-**Open.** If an arc is slow because its other voters' uplinks are full, `health` and the status page blame its load, or nothing. Each voter's own `status` shows its uplink.
+**Open.** `health` cannot tell that an arc is slow because of its other voters' uplinks. Their own `status` can.
+
+**In full.** If an arc is slow because its other voters' uplinks are full, `health` and the status page blame its load, or nothing. Each voter's own `status` shows its uplink.
 
 **Concerns** stewards.
 

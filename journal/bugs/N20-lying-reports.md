@@ -1,6 +1,8 @@
 # N20: two lying cards held a peer's uplink at 0.5 Mbit/s
 
-**Open.** Lying peers that are most of those that a peer with no vote is sending to, and nearer than the rest, can slow its uplink to under half of its speed. Nothing is lost.
+**Open.** Liars that surround a peer with no vote can halve the speed of its uplink.
+
+**In full.** Lying peers that are most of those that a peer with no vote is sending to, and nearer than the rest, can slow its uplink to under half of its speed. Nothing is lost.
 
 **Concerns** security.
 

@@ -1,6 +1,8 @@
 # OP21: two stewards who each revoked one voter at once stopped an arc
 
-**Open.** Where half of the council or less can sign, two stewards who revoke different voters at once can stop an arc if the ring's first arc is out or full. It must then be recovered.
+**Open.** If half of the council or less can sign, two revocations at once can stop an arc while the ring's first arc is out.
+
+**In full.** Where half of the council or less can sign, two stewards who revoke different voters at once can stop an arc if the ring's first arc is out or full. It must then be recovered.
 
 **Concerns** stewards.
 

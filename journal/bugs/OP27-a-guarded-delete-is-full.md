@@ -1,6 +1,8 @@
 # OP27: a delete across arcs under a made-up id is `full`
 
-**Open.** An app that is far over its quota is told `full` for a delete under a request id of its own, if the transaction also touches an arc where it frees nothing. The same delete with a drawn id is served. Nothing is lost.
+**Open.** An app far over its quota can be told `full` for a delete across arcs, if it gives a request id of its own.
+
+**In full.** An app that is far over its quota is told `full` for a delete under a request id of its own, if the transaction also touches an arc where it frees nothing. The same delete with a drawn id is served. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # OP30: an accepted outage gave lost writes' versions out again
 
-**Open.** If a super-majority of an arc's disks go back to snapshots and their machines reboot, and the stewards then accept the outage for a missing member, the lost writes' versions are given out again. A stale `--if-version` can then pass, and a cursor can miss changes. `recover --accept-loss`, which the manual gives for restored disks, has no such fault.
+**Open.** Versions are given out twice if most of an arc's disks went back, and the stewards accept the outage. Use `recover --accept-loss` instead.
+
+**Past the bound.** If a super-majority of an arc's disks go back to snapshots and their machines reboot, and the stewards then accept the outage for a missing member, the lost writes' versions are given out again. A stale `--if-version` can then pass, and a cursor can miss changes. `recover --accept-loss`, which the manual gives for restored disks, has no such fault.
 
 **Concerns** saved data.
 

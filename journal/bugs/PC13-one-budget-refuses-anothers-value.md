@@ -1,6 +1,8 @@
 # PC13: one group's budget refuses a value that is for another group
 
-**Open.** A member's transaction across arcs is `full` unless the whole request fits its budget in each of its groups.
+**Open.** A member's transaction across arcs is `full` unless all of it fits the member's budget in each group.
+
+**In full.** A member's transaction across arcs is `full` unless the whole request fits its budget in each of its groups.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # PC24: a voter whose clock was far out kept its seat unseen
 
-**Open.** A voter whose clock is 30 s to 5 minutes slow warns, but keeps a seat in which it cannot vote. Its arc bears one absence fewer. Nothing is lost.
+**Open.** A voter whose clock is 30 s to 5 minutes slow keeps a seat in which it cannot vote. It warns.
+
+**In full.** A voter whose clock is 30 s to 5 minutes slow warns, but keeps a seat in which it cannot vote. Its arc bears one absence fewer. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # PC26: newcomers with wrong clocks were seated, and stopped a sound arc
 
-**Open.** A newcomer whose clock is 30 s to 5 minutes slow warns, but can be seated, and then counts as an absent voter. Nothing is lost.
+**Open.** A newcomer whose clock is 30 s to 5 minutes slow can be given a seat.
+
+**In full.** A newcomer whose clock is 30 s to 5 minutes slow warns, but can be seated, and then counts as an absent voter. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # PC27: a captured arc with no app's key can fill its holders' disks
 
-**Open.** A captured arc can fill its holders' disks past their capacities with marks of made-up apps' requests. It needs no app's key, so there is none to revoke. Their other arcs can then be `full`, or be shed.
+**Open.** A captured arc can fill its holders' disks past their capacities, with no app's key to revoke.
+
+**Past the bound.** A captured arc can fill its holders' disks past their capacities with marks of made-up apps' requests. It needs no app's key, so there is none to revoke. Their other arcs can then be `full`, or be shed.
 
 **Concerns** volunteers.
 

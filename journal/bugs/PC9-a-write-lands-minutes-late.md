@@ -1,6 +1,8 @@
 # PC9: while an arc's time lags, a write of unknown outcome can land minutes late
 
-**Open.** A write of unknown outcome can land after its arc has served for a minute: by up to 5 minutes if the coordinator lies, or if more than f voters' clocks go back by over 5 minutes, or at a restart. A resend under the same request id is safe.
+**Open.** A write of unknown outcome can land up to 5 minutes late, if the coordinator lies or many clocks go back. Resend it under the same request id.
+
+**In full.** A write of unknown outcome can land after its arc has served for a minute: by up to 5 minutes if the coordinator lies, or if more than f voters' clocks go back by over 5 minutes, or at a restart. A resend under the same request id is safe.
 
 **Concerns** saved data.
 

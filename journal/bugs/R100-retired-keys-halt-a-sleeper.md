@@ -2,7 +2,9 @@
 
 **Fixed.** Leaked keys of a retired cohort can feed blocks to a holder that slept through the checkpoint. It stayed out of that arc until its `data/` was deleted. `ringcohort rejoin` now gives up that one copy.
 
-**Open.** A holder that leaked keys of a retired cohort have fed stays out of that arc until its owner runs `rejoin`, since it looks like the last holder of saved writes.
+**Open.** A holder that was fed blocks by thieves of retired keys stays out of its arc until you run `rejoin`.
+
+**In full.** A holder that leaked keys of a retired cohort have fed stays out of that arc until its owner runs `rejoin`, since it looks like the last holder of saved writes.
 
 **Concerns** volunteers.
 

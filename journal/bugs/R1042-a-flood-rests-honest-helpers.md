@@ -1,6 +1,8 @@
 # R1042: a flood rests honest helpers
 
-**Open.** An arc that is flooded with small writes, and whose voters all have slow uplinks, now and then saves only about half of what it could for some seconds. Nothing saved is lost.
+**Open.** A flooded arc whose voters all have slow uplinks sometimes runs at half speed for some seconds.
+
+**In full.** An arc that is flooded with small writes, and whose voters all have slow uplinks, now and then saves only about half of what it could for some seconds. Nothing saved is lost.
 
 **Concerns** apps.
 

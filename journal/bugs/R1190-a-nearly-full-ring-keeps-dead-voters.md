@@ -1,6 +1,8 @@
 # R1190: a nearly full ring keeps its dead voters
 
-**Open.** A dead voter keeps its seat while no other peer offers to store its arc, even if the arc would fit in 90% of some peer's budget. The arc serves on, but can spare one voter fewer, until peers or capacity are added.
+**Open.** In a nearly full ring, a dead voter keeps its seat until peers or capacity are added.
+
+**In full.** A dead voter keeps its seat while no other peer offers to store its arc, even if the arc would fit in 90% of some peer's budget. The arc serves on, but can spare one voter fewer, until peers or capacity are added.
 
 **Concerns** stewards.
 

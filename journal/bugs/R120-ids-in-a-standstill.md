@@ -1,6 +1,8 @@
 # R120: an arc that stands at a future time forgets no request id
 
-**Open.** An arc whose voters' clocks stayed far ahead for hours forgets no request id until that time comes, and they use up quotas and room.
+**Open.** If an arc's clocks stay far ahead for hours, old request ids use up quotas until that time comes.
+
+**In full.** An arc whose voters' clocks stayed far ahead for hours forgets no request id until that time comes, and they use up quotas and room.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # R1200: waiting votes spread an outage
 
-**Open.** If coordinators hide deadlocks from each other, many contended writes across their arcs time out. Nothing is lost.
+**Open.** Lying coordinators can make many contended writes across their arcs time out.
+
+**In full.** If coordinators hide deadlocks from each other, many contended writes across their arcs time out. Nothing is lost.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # R1320: a recovered arc's empty seats wait for copies
 
-**Open.** After the stewards recover an arc, it serves with fewer voters until newcomers have copied it. With large arcs that takes more than the promised minute, and it bears fewer absences meanwhile. Nothing is lost.
+**Open.** A recovered arc bears fewer absences until newcomers have copied it, which can take over a minute.
+
+**In full.** After the stewards recover an arc, it serves with fewer voters until newcomers have copied it. With large arcs that takes more than the promised minute, and it bears fewer absences meanwhile. Nothing is lost.
 
 **Concerns** stewards.
 

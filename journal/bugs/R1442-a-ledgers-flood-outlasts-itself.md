@@ -1,6 +1,8 @@
 # R1442: a flood of transfers is felt after it has ended
 
-**Open.** After a flood of transfers on one account, other apps' writes may still be slower 10 s later. On lines below the [minimum](R233-one-megabit.md), the flood can also depose coordinators, and calls then time out where they should be refused early. Nothing saved is lost.
+**Open.** After a flood of transfers on one account, other apps' writes can stay slow for over 10 s.
+
+**In full.** After a flood of transfers on one account, other apps' writes may still be slower 10 s later. On lines below the [minimum](R233-one-megabit.md), the flood can also depose coordinators, and calls then time out where they should be refused early. Nothing saved is lost.
 
 **Concerns** apps.
 

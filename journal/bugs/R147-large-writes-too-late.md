@@ -1,6 +1,8 @@
 # R147: a censor that answers large writes only after the deadline keeps its role
 
-**Open.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes whose timeout is under 700 ms. A slow liar looks like a slow uplink.
+**Open.** A lying coordinator can make writes of over 16 KiB, or with timeouts under 700 ms, miss their deadlines, and keep its role.
+
+**In full.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes whose timeout is under 700 ms. A slow liar looks like a slow uplink.
 
 **Concerns** apps.
 

@@ -1,6 +1,8 @@
 # R153: a captured arc's junk keeps other arcs from finding holders
 
-**Open.** A captured arc can take the free room of the peers near it, which then decline other arcs that need new holders. Its junk looks like data.
+**Open.** A captured arc can take the free room of the peers near it, which then decline other arcs.
+
+**Past the bound.** A captured arc can take the free room of the peers near it, which then decline other arcs that need new holders. Its junk looks like data.
 
 **Concerns** stewards.
 

@@ -1,6 +1,8 @@
 # R170: a nearer peer whose copy is slow has no vote until the next churn
 
-**Open.** A nearer peer whose copy takes over 45 s has no vote until the next churn, so the voters are not the nearest peers.
+**Open.** A nearer peer whose copy takes over 45 s has no vote until the next churn.
+
+**In full.** A nearer peer whose copy takes over 45 s has no vote until the next churn, so the voters are not the nearest peers.
 
 **Concerns** volunteers.
 

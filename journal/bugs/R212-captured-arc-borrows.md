@@ -1,6 +1,8 @@
 # R212: a captured arc can take room from an app's other arcs
 
-**Open.** A captured arc can take four shares of an app's quota for each write that the app sends it, until the other arcs have an eighth of theirs.
+**Open.** A captured arc can take up to seven eighths of an app's quota from the other arcs.
+
+**Past the bound.** A captured arc can take four shares of an app's quota for each write that the app sends it, until the other arcs have an eighth of theirs.
 
 **Concerns** security.
 

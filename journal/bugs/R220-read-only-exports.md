@@ -1,6 +1,8 @@
 # R220: a read-only device cannot export an app in use
 
-**Open.** A `--read-only` device cannot export an app that is in use, and exits 75. A device from `device --backup` can.
+**Open.** A `--read-only` device cannot export an app that is in use. Use a `--backup` device.
+
+**In full.** A `--read-only` device cannot export an app that is in use, and exits 75. A device from `device --backup` can.
 
 **Concerns** apps.
 

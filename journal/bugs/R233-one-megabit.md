@@ -1,6 +1,8 @@
 # R233: on slow uplinks, large writes depose one coordinator after another
 
-**Open.** Where every uplink has about 1 Mbit/s, writes of 10 to 30 kB depose one coordinator after another, and 19 voters save almost none.
+**Open.** Where every uplink has only 1 Mbit/s, almost no write of 10 to 30 kB is saved.
+
+**In full.** Where every uplink has about 1 Mbit/s, writes of 10 to 30 kB depose one coordinator after another, and 19 voters save almost none.
 
 **Concerns** volunteers.
 

@@ -2,7 +2,9 @@
 
 **Fixed.** A holder whose last block too few voters remember stayed out of that arc until its `data/` was deleted. `ringcohort rejoin` now gives up that one copy.
 
-**Open.** A peer whose copy is so old that too few voters remember it stays out of that arc until its owner runs `rejoin`.
+**Open.** A peer whose copy is too old for the voters to remember stays out of its arc until you run `rejoin`.
+
+**In full.** A peer whose copy is so old that too few voters remember it stays out of that arc until its owner runs `rejoin`.
 
 **Concerns** volunteers.
 

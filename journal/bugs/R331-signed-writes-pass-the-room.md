@@ -1,6 +1,8 @@
 # R331: a captured arc with an app's key can fill its holders' disks
 
-**Open.** A captured arc that also has an app's key can fill its holders' disks, past their capacities, until an hour after they learn that the key is revoked. Their other arcs can then be `full`.
+**Open.** A captured arc that has an app's key can overfill its holders' disks with writes, until an hour after the key is revoked.
+
+**Past the bound.** A captured arc that also has an app's key can fill its holders' disks, past their capacities, until an hour after they learn that the key is revoked. Their other arcs can then be `full`.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # R374: an arc whose only copies are learners' cannot be recovered
 
-**Open.** If all of an arc's voters and standbys are gone, `recover` cannot use a learner's copy.
+**Open.** `recover` cannot use a learner's copy when all of the arc's voters and standbys are gone.
+
+**In full.** If all of an arc's voters and standbys are gone, `recover` cannot use a learner's copy.
 
 **Concerns** stewards.
 

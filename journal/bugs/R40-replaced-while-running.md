@@ -6,7 +6,9 @@ What the five confirmed from then on was lost when the cut healed. It was the re
 **Fix.** Every recovery needs more than f voters halted or revoked, and each signer checks that offline (`revival/fence.go`). The same holds for a cohort to which the arc was being handed,
 and for any rival recovery that a signer knows of. Otherwise `recover` halts nobody and lists the missing. The council names those that are gone for good with `write-off`, which revokes them.
 
-**Open.** If the council writes off a voter that is running behind a cut, or halted voters lie and vote on there, what that side confirms is still lost.
+**Open.** Writes are lost if the stewards write off voters that are still running behind a cut, or if halted voters lie and vote on.
+
+**Past the bound.** If the council writes off a voter that is running behind a cut, or halted voters lie and vote on there, what that side confirms is still lost.
 
 **Concerns** saved data.
 

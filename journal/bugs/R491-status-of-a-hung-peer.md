@@ -1,6 +1,8 @@
 # R491: `status` did not name a hung disk once the peer had stopped on it
 
-**Open.** If a peer's disk hangs while its store needs a new log, the whole peer waits for it. `status` and `leave` then only name the disk, and its arcs replace it as an absent voter. Nothing is lost.
+**Open.** A hung disk can stop the whole peer, and `status` and `leave` then only name the disk.
+
+**In full.** If a peer's disk hangs while its store needs a new log, the whole peer waits for it. `status` and `leave` then only name the disk, and its arcs replace it as an absent voter. Nothing is lost.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # R515: after an abandoned change of council, a sitting steward admitted nobody
 
-**Open.** If a steward's replacement is completed, and published only after the ring has gone on without it, the cards that she signed meanwhile are void. Their holders are `denied` until they are admitted again. Nothing is lost.
+**Open.** If a steward's replacement is published late, the cards that she signed meanwhile are void. Admit their holders again.
+
+**In full.** If a steward's replacement is completed, and published only after the ring has gone on without it, the cards that she signed meanwhile are void. Their holders are `denied` until they are admitted again. Nothing is lost.
 
 **Concerns** stewards.
 

@@ -22,7 +22,9 @@ The models leave recoveries out, and the rule only withholds signatures, which a
 Of two that share no member, one would so have to name a peer that runs on the other side. `TestAWriteOffDoesNotLetTwoRecoveriesServe` was marked for that.
 The cost is more write-offs, 18 of 19 at worst, and an arc that stays out for as long as one particular owner cannot be asked.
 
-**Open.** Stewards who know nothing of a recovery behind a cut can make a second with `--accept-loss`, if a voter that took part in the first has since died or been wiped. What the loser confirms before the sides meet is lost.
+**Open.** Writes are lost if stewards on both sides of a cut recover the same arc, one with `--accept-loss`.
+
+**Past the bound.** Stewards who know nothing of a recovery behind a cut can make a second with `--accept-loss`, if a voter that took part in the first has since died or been wiped. What the loser confirms before the sides meet is lost.
 
 **Concerns** saved data.
 

@@ -1,6 +1,8 @@
 # R535: a liar can make `recover` halt the survivors and then refuse
 
-**Open.** A lying survivor can make `recover` halt the others and then refuse. Finish it with more survivors, or `--accept-loss`.
+**Open.** A lying survivor can make `recover` halt the others and then refuse. Finish with more survivors, or `--accept-loss`.
+
+**In full.** A lying survivor can make `recover` halt the others and then refuse. Finish it with more survivors, or `--accept-loss`.
 
 **Concerns** stewards.
 

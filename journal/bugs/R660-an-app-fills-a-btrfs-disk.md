@@ -1,6 +1,8 @@
 # R660: an app could stop peers by filling btrfs, ZFS or a quota (also J25)
 
-**Open.** Where snapshots on ZFS keep what a peer deletes, an app's writes can use up its disk without being told `full`. The peer then waits, and serves nothing, until its owner frees room. Two such voters of four stop their arc.
+**Open.** On ZFS with snapshots, apps' writes can fill the disk without being told `full`. The peer then waits until you free room.
+
+**In full.** Where snapshots on ZFS keep what a peer deletes, an app's writes can use up its disk without being told `full`. The peer then waits, and serves nothing, until its owner frees room. Two such voters of four stop their arc.
 
 **Concerns** volunteers.
 

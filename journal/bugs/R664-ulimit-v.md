@@ -1,6 +1,8 @@
 # R664: a peer crashed under `ulimit -v`
 
-**Open.** Under a `ulimit -v` below 1 GiB, or from about 1.15 to 1.4 GiB, the program can die at its start or under load. Allow it 2.3 GB, or set no such limit.
+**Open.** The program can die under a `ulimit -v` of less than 2.3 GB.
+
+**In full.** Under a `ulimit -v` below 1 GiB, or from about 1.15 to 1.4 GiB, the program can die at its start or under load. Allow it 2.3 GB, or set no such limit.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # R730: on btrfs, a power cut could make a home look copied
 
-**Open.** On older kernels, a power cut can make a home look copied if it lies in a container's own layer on btrfs. More than f such voters stop their arc until the stewards recover it. A home in a volume is safe.
+**Open.** On older kernels, a power cut can make a home look copied if it lies in a container's own layer on btrfs. Use a volume.
+
+**In full.** On older kernels, a power cut can make a home look copied if it lies in a container's own layer on btrfs. More than f such voters stop their arc until the stewards recover it. A home in a volume is safe.
 
 **Concerns** volunteers.
 

@@ -1,6 +1,8 @@
 # R85: an arc with no holder left cannot be started again
 
-**Open.** An arc with no holder left cannot be started again empty, so its keys can never be written, even from a backup.
+**Open.** An arc with no holder left cannot be started again, so its keys can never be written, even from a backup.
+
+**In full.** An arc with no holder left cannot be started again empty, so its keys can never be written, even from a backup.
 
 **Concerns** stewards.
 

@@ -5,7 +5,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 
 | Opening | What follows |
 |---|---|
-| Open. | what a user sees, while the bug is open |
+| Open. | what a user sees while the bug is open, in a line |
+| Past the bound. | the conditions in full, if it takes more faults than the promises bear. The threat model then has its line |
 | Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, `security` if it is a hole, or else `apps`, `volunteers`, `stewards` or `the lab` |
 | Limit. | a case that no fix can reach, and why |
 

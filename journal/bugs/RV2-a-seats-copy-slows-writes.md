@@ -1,6 +1,8 @@
 # RV2: a copy for an empty seat slows writes
 
-**Open.** While an arc with empty seats fills them, its slowest writes can take over twice as long. The goal is a tenth more. Nothing is lost.
+**Open.** While an arc fills empty seats, its slowest writes can take twice as long.
+
+**In full.** While an arc with empty seats fills them, its slowest writes can take over twice as long. The goal is a tenth more. Nothing is lost.
 
 **Concerns** apps.
 

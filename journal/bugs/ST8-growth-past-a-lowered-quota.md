@@ -1,6 +1,8 @@
 # ST8: an app that is over a lowered quota goes on growing
 
-**Open.** After its quota is lowered, an app whose data lies in a few arcs can still fill the other arcs' shares of the new quota.
+**Open.** After its quota is lowered, an app can still grow in the arcs where it had little.
+
+**In full.** After its quota is lowered, an app whose data lies in a few arcs can still fill the other arcs' shares of the new quota.
 
 **Concerns** stewards.
 

@@ -1,6 +1,8 @@
 # SY2: carriers that starve a few voters can keep an arc slow
 
-**Open.** If f voters lie as carriers, by starving a few others and withholding their own ballots, a busy arc on 10 Mbit/s lines can answer writes in about 1 s instead of 0.4 for as long as the load lasts. Nothing is lost.
+**Open.** Lying carriers can make a busy arc's writes take 1 s instead of 0.4.
+
+**In full.** If f voters lie as carriers, by starving a few others and withholding their own ballots, a busy arc on 10 Mbit/s lines can answer writes in about 1 s instead of 0.4 for as long as the load lasts. Nothing is lost.
 
 **Concerns** apps.
 

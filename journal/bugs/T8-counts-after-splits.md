@@ -1,6 +1,8 @@
 # T8: an app with no keys was told that its quota was used
 
-**Open.** Just after a split, an app can pass its quota by up to its share of each new arc, and the requests that the parent remembered are not counted.
+**Open.** Just after a split, an app can pass its quota by its share of each new arc.
+
+**In full.** Just after a split, an app can pass its quota by up to its share of each new arc, and the requests that the parent remembered are not counted.
 
 **Concerns** stewards.
 

@@ -1,6 +1,8 @@
 # TW1: a Redis resend that the gateway cannot see
 
-**Open.** A Redis library's automatic resend can apply a write twice if it goes to another gateway, if the gateway's machine crashed, or if the gateway does not see the first connection close before its reply. Turn the library's resends off, or send such writes over HTTP with an `Idempotency-Key`.
+**Open.** A Redis library's automatic resend can apply a write twice, if it reaches another gateway or the network is bad. Turn those resends off.
+
+**In full.** A Redis library's automatic resend can apply a write twice if it goes to another gateway, if the gateway's machine crashed, or if the gateway does not see the first connection close before its reply. Turn the library's resends off, or send such writes over HTTP with an `Idempotency-Key`.
 
 **Concerns** saved data.
 

@@ -33,7 +33,7 @@ type bug struct {
 	id, file, title        string
 	issue, concerns, limit string
 	test                   string
-	hasFix                 bool
+	hasFix, pastBound      bool
 }
 
 func (b bug) state() string {
@@ -76,6 +76,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 		content := read(t, project, name)
 		b := bug{file: path.Base(name), issue: paragraph(content, "Open."), concerns: paragraph(content, "Concerns"), limit: paragraph(content, "Limit.")}
 		b.hasFix = strings.Contains(content, "\n**Fix")
+		b.pastBound = paragraph(content, "Past the bound.") != ""
 		b.id, _, _ = strings.Cut(b.file, "-")
 		heading, _, _ := strings.Cut(content, "\n")
 		b.title = strings.TrimPrefix(heading, "# "+b.id+": ")
@@ -115,18 +116,40 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	assert.Empty(t, marked, "these marks have no file in journal/bugs")
 }
 
-func TestTheKnownIssuesAreCurrent(t *testing.T) {
-	open := slices.DeleteFunc(readBugs(t), func(b bug) bool { return b.issue == "" })
+func openBugs(t *testing.T) []bug {
+	return slices.DeleteFunc(readBugs(t), func(b bug) bool { return b.issue == "" })
+}
+
+// lines lists the bugs that match, a line each, for a page in the manual's top folder.
+func lines(bugs []bug, match func(bug) bool) string {
 	var out strings.Builder
-	out.WriteString("# Known issues\n\nEach open bug has a test that is marked as expected to fail. `RINGCOHORT_OPEN_BUGS=fail go test ./...` shows the failures.\n" +
-		"This page is made from [the bugs' files](../journal/bugs/README.md). Suspected faults that no test has shown are in the journal's [reviews](../journal/README.md#reviews).\n")
+	for _, b := range bugs {
+		if match(b) {
+			out.WriteString(fromDocs(fmt.Sprintf("- [%s](%s): %s.\n", b.id, b.file, b.issue)))
+		}
+	}
+	return out.String()
+}
+
+func TestTheKnownIssuesAreCurrent(t *testing.T) {
+	open := openBugs(t)
+	var out strings.Builder
+	out.WriteString("# Known issues\n\nOnly the first two sections have bugs that lose data, give a wrong answer or let someone do what they may not.\n" +
+		"The rest cost time, room or a margin of safety. Each has a test that is marked as expected to fail, and `RINGCOHORT_OPEN_BUGS=fail go test ./...` shows the failures.\n" +
+		"Suspected faults that no test has shown are in the journal's [reviews](../journal/README.md#reviews).\n")
 	for _, section := range sections {
-		head := "\n## " + section.heading + "\n\n| Bug | What happens |\n|---|---|\n"
+		list := lines(open, func(b bug) bool { return b.concerns == section.concerns && !b.pastBound })
+		var past []string
 		for _, b := range open {
-			if b.concerns == section.concerns {
-				out.WriteString(head + fromDocs(fmt.Sprintf("| [%s](%s) | %s |\n", b.id, b.file, b.issue)))
-				head = ""
+			if b.concerns == section.concerns && b.pastBound {
+				past = append(past, b.id)
 			}
+		}
+		if len(past) > 0 {
+			list += "- [Past the fault bound](threat-model.md#open-bugs-past-the-bound): " + strings.Join(past, ", ") + ".\n"
+		}
+		if list != "" {
+			out.WriteString("\n## " + section.heading + "\n\n" + list)
 		}
 		open = slices.DeleteFunc(open, func(b bug) bool { return b.concerns == section.concerns })
 	}
@@ -134,6 +157,13 @@ func TestTheKnownIssuesAreCurrent(t *testing.T) {
 		t.Errorf("%s must say whom it concerns", b.file)
 	}
 	expectPage(t, "docs/known-issues.md", out.String())
+}
+
+func TestTheThreatModelHasTheBugsPastTheBound(t *testing.T) {
+	const name, heading = "docs/threat-model.md", "\n## Open bugs past the bound\n\n"
+	before, _, found := strings.Cut(read(t, project, name), heading)
+	require.True(t, found, "%s must end with that section", name)
+	expectPage(t, name, before+heading+lines(openBugs(t), func(b bug) bool { return b.pastBound }))
 }
 
 // fromDocs rewrites the links of a bug's file for a page in the manual's top folder.
@@ -161,7 +191,8 @@ func TestTheIndexOfBugsIsCurrent(t *testing.T) {
 	var out strings.Builder
 	out.WriteString("# Bugs\n\nEach file tells how a bug showed, its cause, and what was tried. `go test ./internal/lab/manual -update` makes this index\n" +
 		"and the [known issues](../../docs/known-issues.md) from their titles, and from paragraphs that open with these words in bold:\n\n" +
-		"| Opening | What follows |\n|---|---|\n| Open. | what a user sees, while the bug is open |\n" +
+		"| Opening | What follows |\n|---|---|\n| Open. | what a user sees while the bug is open, in a line |\n" +
+		"| Past the bound. | the conditions in full, if it takes more faults than the promises bear. The threat model then has its line |\n" +
 		"| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, `security` if it is a hole, or else `apps`, `volunteers`, `stewards` or `the lab` |\n" +
 		"| Limit. | a case that no fix can reach, and why |\n\n" +
 		"| Bug | Title | State | First test that its file names |\n|---|---|---|---|\n")
