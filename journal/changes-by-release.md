@@ -2,6 +2,69 @@
 
 The [changelog](../CHANGELOG.md) has the upgrade steps. This is the whole list of what each release changed and cost, as it was written then. Each id has a file among [the bugs](bugs/README.md).
 
+## After version 0.5
+
+- An app runs while its owner is away: officers admit and suspend members, and a spare pass shuts out a lost phone. The owner's rewrite can keep a value's `author`.
+- A till lets a member pay and book, or pay and take stock, in one step.
+- Accounts have statements by date, a watch and a report. Both halves of a payment have one id and one time. HTTP, TypeScript and phones can ask for a receipt.
+- `import --replace` and `--overwrite` reserve their room in the voters, so holders that fill meanwhile no longer stop them half way (FI2, FP4, FT1, FP5). They write no padding. Delete any keys under `ringcohort-import-padding/` that an earlier release has left.
+- A ring on one machine or network takes more gets and transfers, and a busy one no longer drops its oldest requests while it votes in other arcs.
+- `import` and `export` need no more memory for a larger app, work on many arcs at once, and show the time left.
+- A busy arc uses every reachable member's uplink for its blocks and replies, and answers equal reads once. It takes about three times the load, whoever coordinates.
+- An arc that falls behind no longer stays there: it goes on at about its capacity, and recovers when the burst or pause ends. A crowd of new clients stops no arc (J23, LD1), and a second lost coordinator is replaced in about a second.
+- A ring that is short of CPU no longer takes slow peers for dead or floods them with handshakes, and a peer keeps a sixth as many TCP connections.
+- In a ring of many arcs, peers no longer look every other arc up. A month's costs are measured.
+- After a cut heals, peers send a third as many packets to find each other again, and clients notice sooner that an arc is back. An arc that is out keeps its coordinator.
+- A coordinator whose machine is starved hands over in 2 to 3 s, not 7 to 12.
+- A read of keys that keep changing in several arcs times out less often (HE1).
+- Copies that no seat waits for slow down further on a machine that is short of CPU.
+- Arcs that outgrow their size or their peers split in turns, over half an hour.
+- After a power cut, `health` says that arcs wait for missing holders, and which command ends that.
+- A watch behind a dead line rests: it sends about 4 MB a day, not 500, and has news within 30 s of the line's return (V44).
+- A new page's first read takes two round trips fewer, and a new phone's first write often one: any public peer answers for any arc.
+- In a ring of 16 arcs or more, an app's file names peers all round it, so that its new devices no longer crowd a few. To get them, have an app admitted again, and make new device files.
+- No peer is seated before it has copied the arc, so an arc serves again as soon as its lost voters return (J27, R914, J40). With no standby left, a seat waits for a copy.
+- A write that may be a resend and finds no room is `outcome_unknown`, with `full` or `too_large` as its reason, since an earlier sending can still apply (R640). Such writes no longer fail after a late answer (FP3, FS1).
+- A local copy keeps a group on the device. It reads, searches and takes writes with no signal, and applies each write exactly once. `examples/club` is now a web page that uses it, and `dev` serves that from any directory.
+- Peers need a fifth less CPU for a transfer across arcs.
+- When an arc goes out, a client takes back its transactions that wait for it, so most keys in other arcs stay readable (J39, J46). Reads of an account that is being paid wait a little longer, as do keys whose client died (LO1).
+- In Go, encoding the receipt of a write across arcs waits until they have applied it. `NeedsReceipt()` has it whole at once.
+- A revoked key can no longer read through a voter that lacks the revocation (FQ1).
+- Disks that go back twice no longer start the same recovery twice (CR20). Lying peers outside its cohorts cannot slow a voter's uplink (N20).
+- After a loss, a ring with one public peer takes in newcomers that cannot be dialled (SY1).
+- A busy arc makes about half as many rounds, so peers need less CPU and uplink. Its typical request waits about 15 ms longer, and an idle arc's no longer.
+- Loading records writes under half as much to a peer's disk, and a request id takes 83 bytes, not 195. Ids no longer split an arc, and `usage` counts them after a split.
+- Expiry, a split and deleting a group no longer slow other writes much. They take about three times as long in an arc that has any.
+- A copy of a large arc starts at once, and a slow disk no longer makes its holders' writes fail.
+- A Redis library's resend to a gateway that was killed and restarted is no longer applied twice (part of TW1). A client no longer misses a change of council that tied with a revocation (RV1).
+- On Linux a peer sets a timer slack of 1 ms, and starts itself again to do so, unless one has been set for it.
+- A new client's burst of writes no longer jams an idle arc (BT1). The role of coordinator leaves a peer that stalls, and returns to a fast one that paused once (BT2, BT3).
+- Callers' data may take an eighth of a gateway's memory. Past that, large calls get `unavailable`, and one that could never fit `too_large`: page it, or give the gateway more (V41).
+- A 304, and Redis commands such as `EXISTS`, `TTL` and `DEL`, no longer download the value. A 304 has no author, and the `HEAD` of a list no length (V45).
+- Redis scripts that have any key in common share a transaction, so a hot key beside an own one no longer fails (V42).
+- `Sorted` shares one listing among its callers, keeps any number of groups up to 64 MiB, and goes on from where a timeout stopped it (V46).
+- Commands that run side by side no longer withdraw each other's writes (V47).
+- `status` says if browsers refuse the peer's port (M14). Logging out no longer makes the next start of a user's peer count as one after a reboot (M15).
+- A transfer from a client that has been idle takes two round trips fewer, if its arcs are in use.
+- A web page opens each door in two round trips, not three.
+- A client serves a busy key again sooner after many of its writes have timed out.
+- A busy account takes about twice as many transfers, since its arc takes the signer's word for the other arcs. Each waits half a round trip longer.
+- A busy account is seldom frozen when its coordinator pauses as another arc goes out, and fewer of its writes are refused while its arc is slow or has a new coordinator.
+- A Redis write that a library resends after its own timeout gets `OUTCOME_UNKNOWN`, and is not applied twice, if it reaches the same gateway (M13).
+- Inviting the name of a removed member is refused. To bring the same person back, add `--returning`, `Returning()` or `returning` (TW2).
+- An import refuses a field that it would drop, such as a payment's `note` or an item's `id`, and says which form of date it wants (TW3).
+- A page that retries a failed call at once no longer freezes (TW4).
+- `status`, the metrics and the status page show each arc's rates and waits, and `health` lists the busiest and slowest arcs with what slows them. `status` gives the true size on disk, the CPU used, and a month's likely traffic and writes to disk.
+- In Go, a reply's or an error's `Spent` says where the call's time went.
+- `ringlab sim`, `run` and `merge` print where the time went, and write each arc's terms, epochs and errors to `trace.txt`.
+- Clients no longer keep a `.clocks` file, and any that is left can be deleted.
+- `ringcohort raise` gives a running ring more standbys, or wider arcs from then on.
+- New rings have arcs four times as wide, which split at 8 GiB or before they outgrow their peers, and 13 standbys. Phones of 2 GB then mostly hold nothing. A ring that exists keeps its settings.
+- Copies that no seat waits for trickle while their holders serve writes, and so no longer slow them (R1662). A copy for an empty seat still does. A new standby takes longer to fill.
+- A client that writes many values of tens of kB no longer fills a slow uplink's buffer (V43).
+- A holder of a large arc that was away for some minutes replays the blocks that it missed, and nobody rereads the arc.
+- A write that cannot be noted on disk first, as on a full one, gets `unavailable`. A gateway refuses the connections that would take the files it needs itself (V40).
+
 ## Version 0.5
 
 ### Losses and wrong answers
