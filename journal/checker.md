@@ -19,6 +19,11 @@ Made-up histories can still beat it. Of 20,000 requests to a counter near its fl
 giving a balance, an overlap of about 10 was decided and one of about 100 was not. Nor was a value with 10% deletes
 and one write in 20 unanswered. Such a key is `undecided` and fails the run; checking only bounds would have called it held.
 
+## An undecided account that was wrong
+
+A run of 10,240 real peers left one account of 6,366 requests undecided. We took that for a weak search. But one add's reply said that the account did not exist ([PY1](bugs/PY1-a-probes-yes-was-taken-for-a-vote.md)), so no order existed, and no search can rule out all orders of so many.
+With that one reply mended, the same search finds an order in 53 ms. Two rules now need no search: a write that is told that its own key is absent, for any key in the record, and an absent counter that nothing deletes. That run is now `broken`, with the request named.
+
 # Settling
 
 Counting a new offer as churn can hide a ring that never rests: one run of `partition.json` settled in 46 s by that

@@ -24,4 +24,6 @@ type Line interface {
 	Hope() float64
 	// Queueing is how long its last packets waited in queues beyond it, such as its modem's.
 	Queueing() time.Duration
+	// Loss is the share of its last hundred or so packets that later ones overtook. It is only shown to people.
+	Loss() float64
 }

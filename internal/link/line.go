@@ -116,6 +116,9 @@ func (e *Endpoint) Hope() float64 {
 // Queueing is the delay that the last packets met once they had left, as in a modem's queue.
 func (e *Endpoint) Queueing() time.Duration { return e.uplink.last.queue }
 
+// Loss implements host.Line. A queue that has been full from the start shows no delay, and only this.
+func (e *Endpoint) Loss() float64 { return e.uplink.overtaken }
+
 func bytesOf(pieces []piece) (bytes int) {
 	for _, p := range pieces {
 		if !p.finished() {

@@ -62,6 +62,8 @@ type uplink struct {
 	// behind is the last verdict on the backlog, which stands until judgedUntil.
 	behind      bool
 	judgedUntil time.Duration
+	// overtaken is the share of packets that were lost while later ones arrived.
+	overtaken float64
 }
 
 type opinion struct {
@@ -147,6 +149,11 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	}
 	// A timeout says little, since the peer may have gone.
 	overtaken := arrived || f.number < s.flights.highest
+	if arrived {
+		e.uplink.overtaken -= e.uplink.overtaken * lossWeight
+	} else if overtaken {
+		e.uplink.overtaken += (1 - e.uplink.overtaken) * lossWeight
+	}
 	// Loss is the uplink's if another card has as much, or sees its queue.
 	other := e.uplink.secondOpinion(s, now)
 	shared := other != nil && !s.account.doubted(now) && (!f.paced && s.delay.loss <= other.loss+lineLoss || other.queue > mostTarget)

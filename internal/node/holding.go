@@ -39,6 +39,7 @@ type holding struct {
 	ancestryState
 	locatorState
 	bridgesState
+	reporterState
 }
 
 func (h *holding) arc() ring.Arc { return h.cohort.Arc.Arc }

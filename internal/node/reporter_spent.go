@@ -45,6 +45,36 @@ func (n *Node) AddLoads(status *Status) {
 }
 
 // loadOf covers the last one or two gaps of upkeep.
-func (sv *services) loadOf(arc ring.Arc) wire.Load {
-	return new(sv.book.Recent()).LoadOf(arc, sv.env.Machine.Uplink.Rate())
+func (sv *services) loadOf(arc ring.Arc) wire.Load { return sv.book.Load(arc, sv.env.Machine.Uplink) }
+
+// reporterState has what strained voters have told a coordinator, and what this one has told its own.
+type reporterState struct {
+	strains    spent.Strains
+	toldStrain *wire.Load
+	toldTerm   uint64
+}
+
+// tellStrain follows each message.
+func (rp *reporter) tellStrain() {
+	load := rp.book.Strain(rp.env.Machine.Uplink)
+	if load == nil {
+		return
+	}
+	for _, h := range rp.arcs.all() {
+		if h.replica == nil || h.toldStrain == load && h.toldTerm == h.replica.Term() {
+			continue
+		}
+		h.toldStrain, h.toldTerm = load, h.replica.Term()
+		if to := h.replica.Coordinator(); to == rp.self {
+			h.strains.Note(to, *load, rp.Host.Elapsed())
+		} else if h.cohort.Seat(rp.self) >= 0 {
+			rp.send(to, &wire.Health{Cohort: h.cohort.ID, Load: *load})
+		}
+	}
+}
+
+func (rt *router) onStrain(voter wire.Key, m *wire.Health) {
+	if h := rt.arcs.holdingOf(m.Cohort); h != nil && h.cohort.Seat(voter) >= 0 {
+		h.strains.Note(voter, m.Load, rt.Host.Elapsed())
+	}
 }

@@ -28,6 +28,7 @@ func (pacedLine) LacksUDP() bool          { return false }
 func (pacedLine) Backlog() time.Duration  { return 0 }
 func (pacedLine) Pace() float64           { return cable }
 func (pacedLine) Queueing() time.Duration { return 0 }
+func (pacedLine) Loss() float64           { return 0 }
 func (pacedLine) Hope() float64           { return cable }
 
 func TestAMeasureThatThePacerRefutesKeepsNoRole(t *testing.T) {

@@ -62,3 +62,11 @@ func (u *Uplink) Wait() time.Duration {
 	}
 	return u.Line.Backlog() + u.Line.Queueing()
 }
+
+// Loss is as in host.Line.
+func (u *Uplink) Loss() float64 {
+	if u.Line == nil {
+		return 0
+	}
+	return u.Line.Loss()
+}

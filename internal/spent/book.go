@@ -56,10 +56,17 @@ type Book struct {
 	diskFrom, stallFrom time.Duration
 	// older and newer are the totals at the last two calls of Turn.
 	older, newer Figures
+	// probed is when the uplink was last sampled. backlog has the samples since Strain looked.
+	probed, looked time.Duration
+	backlog        Histogram
+	strain         *wire.Load
 }
 
 // NewBook begins now.
-func NewBook(elapsed func() time.Duration) *Book { return &Book{elapsed: elapsed, began: elapsed()} }
+func NewBook(elapsed func() time.Duration) *Book {
+	now := elapsed()
+	return &Book{elapsed: elapsed, began: now, looked: now}
+}
 
 // TimeSync is called as a wait for the disk begins, and wraps what ends it.
 func (b *Book) TimeSync(done func()) func() {
@@ -85,15 +92,18 @@ func (b *Book) Rang(due time.Duration) {
 	}
 }
 
-// Heard follows each message. Now and then it notes, for the arcs that the peer coordinates, how long a reply would wait for the uplink.
+// Heard follows each message. Now and then it notes how long a reply would wait for the uplink.
 func (b *Book) Heard(uplink interface{ Wait() time.Duration }) {
+	now := b.elapsed()
+	if now-b.probed < probeGap {
+		return
+	}
+	wait := uplink.Wait()
+	b.probed = now
+	b.backlog.Add(wait)
 	for _, a := range b.arcs {
-		if !a.leads {
-			continue
-		}
-		if now := b.elapsed(); now-a.probed >= probeGap {
-			a.figures.Uplink.Add(uplink.Wait())
-			a.probed = now
+		if a.leads {
+			a.figures.Uplink.Add(wait)
 		}
 	}
 }
@@ -132,8 +142,8 @@ type Arc struct {
 	leads bool
 	ledTo time.Duration
 	sent  uint64
-	// probed is when the uplink was last looked at.
-	probed time.Duration
+	// firstCame and lastCame are of the votes that it has taken since it last answered one, or 0.
+	firstCame, lastCame time.Duration
 }
 
 // Of gives the same Arc in every epoch, and nil for a nil Book.
@@ -165,6 +175,9 @@ func (a *Arc) Leads(leads bool) {
 	if a.leads {
 		a.figures.Led, a.figures.LedBytes = a.figures.Led+now-a.ledTo, a.figures.LedBytes+sent-a.sent
 	}
+	if !leads {
+		a.firstCame, a.lastCame = 0, 0
+	}
 	a.leads, a.ledTo, a.sent = leads, now, sent
 }
 
@@ -182,11 +195,23 @@ func (a *Arc) Refused(requests int) {
 	}
 }
 
+// Came notes a step that a coordinator has taken.
+func (a *Arc) Came(ticket wire.Ticket, now time.Duration) {
+	if a == nil || !a.leads || ticket.Step != wire.StepVote {
+		return
+	}
+	if a.lastCame == 0 || now-a.lastCame >= strainLife {
+		a.firstCame = now
+	}
+	a.lastCame = now
+}
+
 // Answered times a step that a coordinator has seen through. Only votes count, since most other steps wait for a block on purpose.
 func (a *Arc) Answered(ticket wire.Ticket, queue, rounds time.Duration) {
 	if a == nil || ticket.Step != wire.StepVote {
 		return
 	}
+	a.firstCame, a.lastCame = 0, 0
 	a.figures.Queue.Add(queue)
 	a.figures.Rounds.Add(rounds)
 	a.figures.Wait.Add(queue + rounds)

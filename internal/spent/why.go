@@ -26,6 +26,7 @@ const (
 	longBacklog  = 20 * time.Millisecond
 	fullShare    = 0.7
 	starvedShare = 0.1
+	lostShare    = 0.15
 	// An arc is busy at busyRatio times the usual rate, if that is leastBusy requests a second or more.
 	busyRatio    = 3
 	leastBusy    = 20
@@ -58,6 +59,8 @@ type Facts struct {
 	Sync, Backlog time.Duration
 	// Sending and Stalled are shares of the time.
 	Sending, Stalled float64
+	// Lost is a share of the packets sent.
+	Lost float64
 }
 
 // Busy reports whether the rate stands out.
@@ -77,6 +80,8 @@ func (f *Facts) Reasons() (reasons []Reason) {
 	}
 	if f.Backlog >= longBacklog && f.Stalled < starvedShare || f.Sending >= fullShare { // stalls delay packets too
 		reasons = append(reasons, Because(Uplink, "%.0f%% busy, with a backlog of %d ms", 100*f.Sending, f.Backlog.Milliseconds()))
+	} else if f.Lost >= lostShare && f.Stalled < starvedShare {
+		reasons = append(reasons, Because(Uplink, "voters lose %.0f%% of their packets", 100*f.Lost))
 	}
 	if f.RefusedRate >= leastRefused && len(reasons) == 0 { // each of those ends in refusals too
 		reasons = append(reasons, Because(Load, "%.1f requests a second are turned away", f.RefusedRate))

@@ -48,3 +48,11 @@ func (l *Loop) Queueing() time.Duration {
 	}
 	return l.socket.endpoint.Queueing()
 }
+
+// Loss implements host.Line.
+func (l *Loop) Loss() float64 {
+	if l.socket == nil {
+		return 0
+	}
+	return l.socket.endpoint.Loss()
+}

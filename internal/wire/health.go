@@ -11,7 +11,7 @@ type Checkup struct {
 	Apps bool
 }
 
-// Health is one holder's unproved view of its arc. It is only ever shown to people.
+// Health is one holder's unproved view of its arc. It is only ever shown to people. A voter whose machine is strained sends its coordinator one unasked.
 type Health struct {
 	Cohort  Hash
 	Term    uint64
@@ -44,6 +44,8 @@ type Load struct {
 	// Stalled is the share of the time in which it could not run, and Sending that in which its uplink was busy.
 	Stalled float64 `json:"stalled_share"`
 	Sending float64 `json:"sending_share"`
+	// Lost is the share of voters' packets that did not arrive. A coordinator leaves out its own, since it also sends to the slowest.
+	Lost float64 `json:"lost_share"`
 }
 
 // RequestsPerS is the writes and the reads.

@@ -326,8 +326,8 @@ func (z *Health) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendFloat64(o, z.WritesPerS)
 	o = msgp.AppendFloat64(o, z.ReadsPerS)
 	o = msgp.AppendFloat64(o, z.RefusedPerS)
@@ -339,6 +339,7 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.SyncMs)
 	o = msgp.AppendFloat64(o, z.Stalled)
 	o = msgp.AppendFloat64(o, z.Sending)
+	o = msgp.AppendFloat64(o, z.Lost)
 	return
 }
 
@@ -350,8 +351,8 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.WritesPerS, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -409,12 +410,17 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sending")
 		return
 	}
+	z.Lost, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }

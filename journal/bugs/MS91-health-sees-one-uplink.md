@@ -1,14 +1,22 @@
-# MS91: `health` sees only the coordinator's uplink
+# MS91: `health` saw only the coordinator's machine
 
-**Open.** `health` cannot tell that an arc is slow because of its other voters' uplinks. Their own `status` can.
+**Fixed.** If an arc was slow because of its other voters' uplinks, disks or hosts, `health` and the status page blamed its load, or nothing.
 
-**In full.** If an arc is slow because its other voters' uplinks are full, `health` and the status page blame its load, or nothing. Each voter's own `status` shows its uplink.
+**Cause.** `health` asks one holder of each arc, which knew only its own machine. And an arc that answered no write had no waits, so it was never among the slowest.
 
-**Concerns** stewards.
+| Option | Verdict |
+|---|---|
+| `health` asks the slow arcs' voters | On paper. Most voters are behind routers, where it cannot reach them |
+| The coordinator asks them when it is asked | On paper. Their answers take as long as the slow rounds, and `health` has by then asked another holder |
+| **A voter whose own figures show a cause tells its coordinator,** every 5 s and at each new term | Built. A well ring sends nothing. Only what more than f voters say counts, so liars cannot raise a figure |
 
-**Shows.** In a ring whose uplinks all have 1 Mbit/s, the slowest arc's rounds took 3.2 s while its coordinator sent for 11% of the time. `health` said that requests were turned away, and named the uplinks of the other three arcs.
-The test had passed until changes to passing on a coordinator's role made that arc the slowest.
+**Wrong guess:** that a full uplink shows as delay. At 0.1 Mbit/s the queue was full from the first packet, so the least delay was measured through it, and voters read 1 to 17 ms. They lost 17 to 75% of their packets, which is now a sign too.
+A coordinator's own loss is not: it read 60% in a well arc, from what it sent to the two slow voters that it did not need.
 
-**Cause.** `health` asks one holder of each arc, which knows only its own machine. That the voters' uplinks held the rounds up is inferred from what was planted. No fix was tried: it needs the slow arc's voters to be asked too.
+| Planted in 32 simulated peers, on 8 seeds | The slowest arc is named rightly |
+|---|---|
+| Nothing | 8 |
+| Half have 0.1 Mbit/s, and arcs collapse | 7. On one seed the reports did not get through, and it said "load" |
+| 60% have 0.25 Mbit/s; syncs of 300 ms; pauses | 8; 8; 8 |
 
-**Test.** `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` is marked. Once proposals went as shards, coordinators in that ring were no longer idle, so its assertion is back in `TestWhatIsPlantedIsNamedByTheTableAndByHealth`. The marked test now builds the case: half of the peers have 0.1 Mbit/s, an arc's rounds take 1.6 s, and `health` names no cause.
+**Tests.** `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle`, `TestHealthNamesWhatSlowsOnlySomeVoters`, and those in `spent/strain_test.go`.

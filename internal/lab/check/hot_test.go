@@ -41,3 +41,16 @@ func TestABusyAccountIsDecidedEitherWay(t *testing.T) {
 		require.Equal(t, want, p.Status, "%q", p.Examples)
 	}
 }
+
+// A search cannot rule out every order of so many requests, so it alone would leave these undecided.
+func TestABusyAccountThatIsSaidNotToExistIsBroken(t *testing.T) {
+	t.Parallel()
+	for name, wrong := range map[string]action{"an add": {Step: add(ada, 1).Step}, "a read": got(ada, 0, 0)} {
+		s, p := newStory(t), Promise{}
+		bank(s, rand.New(rand.NewPCG(1, 0)), 3, 4000, 300, 500)
+		s.do(20, 21, wrong)
+		checkLinearizable(historyOf(s), &p)
+		p.conclude()
+		require.Equal(t, Broken, p.Status, "%s: %q", name, p.Examples)
+	}
+}

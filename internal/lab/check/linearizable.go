@@ -7,6 +7,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -25,6 +26,9 @@ func checkLinearizable(h *history, p *Promise) {
 		facets := k.constraints()
 		switch {
 		case k.unordered(), !slices.ContainsFunc(facets, func(f *facet) bool { return f.fate != doubtful }):
+			continue
+		case k.impossible() != "":
+			p.fail("%v: %s", k, k.impossible())
 			continue
 		case !k.Sampled:
 			p.skip()
@@ -50,7 +54,7 @@ func (h *history) linearize(k *keyHistory, facets []*facet) (result porcupine.Ch
 		result = askPorcupine(facets, porcupineSteps*len(facets))
 	}
 	if result == porcupine.Unknown && k.Kind == scenario.Counter && !h.mayDo(k, scenario.Delete) {
-		if why := outOfBounds(facets); why != "" {
+		if why := cmp.Or(vanished(facets), outOfBounds(facets)); why != "" {
 			return porcupine.Illegal, why
 		}
 	}
@@ -107,6 +111,34 @@ func outOfOrder(facets []*facet) string {
 		}
 		if latest == nil || f.start > latest.start {
 			latest = f
+		}
+	}
+	return ""
+}
+
+// impossible finds an answer that is wrong in every order, so it needs neither a search nor the key's whole history.
+func (k *keyHistory) impossible() string {
+	for _, f := range k.facets {
+		for i, result := range f.results {
+			if kind := f.steps[i].Kind; !result.Found && (kind == "put" || kind == "add" || kind == "append") {
+				return fmt.Sprintf("%v was told that the key which it wrote does not exist", f)
+			}
+		}
+	}
+	return ""
+}
+
+// vanished finds, with no search, an answer that misses a key which nothing deletes.
+func vanished(facets []*facet) string {
+	made := never
+	for _, f := range facets {
+		if f.changes && f.applied() {
+			made = min(made, f.end)
+		}
+	}
+	for _, f := range facets {
+		if f.start > made && slices.ContainsFunc(f.results, func(r *record.Result) bool { return !r.Found }) {
+			return fmt.Sprintf("%v found no key, and began after one was made", f)
 		}
 	}
 	return ""

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/atlas"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
@@ -105,14 +104,26 @@ func TestWhatIsPlantedIsNamedByTheTableAndByHealth(t *testing.T) {
 
 func TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "MS91", `actual  : []spent.Cause(nil)`) {
-		return
-	}
 	// Peers with fast uplinks come to coordinate, and ballots fill the others'.
 	run := planted{class: `, "link": {"rtt": "80ms", "up_mbit": 0.1}`, spared: 0.5}.start(t)
 	run.Ring.Run(plantedSeconds * time.Second)
 	health := standouts(t, run)
 	assert.Equal(t, []spent.Cause{spent.Uplink}, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
+}
+
+func TestHealthNamesWhatSlowsOnlySomeVoters(t *testing.T) {
+	t.Parallel()
+	for cause, class := range map[spent.Cause]string{
+		spent.Disk: `, "sync": "300ms"`, spent.Uplink: `, "link": {"rtt": "80ms", "up_mbit": 0.25}`, spent.Starved: `, "paused": 0.4, "pause": "100ms"`,
+	} {
+		t.Run(string(cause), func(t *testing.T) {
+			t.Parallel()
+			run := planted{class: class, spared: 0.4}.start(t)
+			run.Ring.Run(plantedSeconds * time.Second)
+			health := standouts(t, run)
+			assert.Equal(t, []spent.Cause{cause}, causes(health.Slowest[0].Why), "health: %+v", health.Slowest)
+		})
+	}
 }
 
 func TestAHotArcIsNamedAndNoOtherIs(t *testing.T) {

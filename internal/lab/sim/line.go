@@ -48,3 +48,11 @@ func (p *Process) Queueing() time.Duration {
 	}
 	return p.endpoint.Queueing()
 }
+
+// Loss implements host.Line.
+func (p *Process) Loss() float64 {
+	if p.endpoint == nil {
+		return 0
+	}
+	return p.endpoint.Loss()
+}
