@@ -28,6 +28,8 @@ type arcHealth struct {
 	heard map[ring.Arc]time.Duration
 	// working is when each last gave a sign of life that is no result.
 	working map[ring.Arc]time.Duration
+	// lastHeard is the latest in heard.
+	lastHeard time.Duration
 	// vote is about the least that an attempt's first vote takes.
 	vote time.Duration
 	// lostAt is when the present doubt was cast, or 0, and lastLoss when a request last timed out.
@@ -49,7 +51,14 @@ func (s *arcHealth) observe(result *wire.Result) {
 	if s.heard[result.Arc.Arc] < s.lastLoss {
 		s.reassured++
 	}
-	s.heard[result.Arc.Arc] = s.host.Elapsed()
+	s.lastHeard = s.host.Elapsed()
+	s.heard[result.Arc.Arc] = s.lastHeard
+}
+
+// atWork reports whether the client is being answered, and has lost nothing lately. In a large ring it has still not heard from most arcs,
+// and asking would cost each transfer a round trip. So it takes an attempt back instead, if it can. That loss then puts every arc in doubt.
+func (s *arcHealth) atWork() bool {
+	return s.lastHeard > max(s.host.Elapsed()-doubtEvery, 0) && !s.doubting()
 }
 
 // timeVote lets its measure rise only slowly, since most slow votes have waited for a lock.

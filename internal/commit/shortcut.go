@@ -25,17 +25,33 @@ func (b *Block) proven(i int) wire.Proven {
 	return wire.Proven{Result: b.Results[i], Index: uint32(i), Path: b.Tree.Path(i)}
 }
 
-// TellCertified tells other arcs of the yeses in a block that has just been certified.
-func TellCertified(c *courier.Courier, b Block) {
-	b.tell(c, func(_ *wire.Txn, v wire.Verdict) bool { return v == wire.VerdictYes }, func(m *wire.Shortcut, i int) {
-		m.Certified = append(m.Certified, b.Results[i].Ticket.Body)
-	})
+// TellAwaited follows Gate.Sort. It asks other arcs to say when they have certified the votes that it has put off.
+func (p Partners) TellAwaited() {
+	out := shortcuts{courier: p.Courier, from: p.Arc}
+	for _, vote := range p.Gate.awaiting {
+		out.add(&vote.entry.Signed.Txns[0], func(m *wire.Shortcut) { m.Awaited = append(m.Awaited, vote.sentBack.Body) })
+	}
+	p.Gate.awaiting = nil
+	out.send()
+}
+
+// TellCertified tells other arcs of the yeses in a block that has just been certified, if they wait for that.
+// Few do, and in a large ring each message costs both coordinators a handshake.
+func (p Partners) TellCertified(b Block) {
+	isNews := func(_ *wire.Txn, result *wire.Result) bool {
+		key := openKey{b.Arc, result.Ticket.Body}
+		vote, word := p.Gate.open.get(key), p.Gate.urged.get(key)
+		return result.Verdict == wire.VerdictYes && (vote != nil && vote.first || word != nil && word.awaited)
+	}
+	b.tell(p.Courier, isNews, func(m *wire.Shortcut, i int) { m.Certified = append(m.Certified, b.Results[i].Ticket.Body) })
 }
 
 // TellCommitted gives other arcs the votes in a block that cert commits. It leaves out the yeses that a signer's word
 // will stand for, which costs their voters no signatures to check.
 func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
-	isNews := func(t *wire.Txn, v wire.Verdict) bool { return v.No() || v.Yes() && !txn.IsProvisional(t) }
+	isNews := func(t *wire.Txn, r *wire.Result) bool {
+		return r.Verdict.No() || r.Verdict.Yes() && !txn.IsProvisional(t)
+	}
 	b.tell(c, isNews, func(m *wire.Shortcut, i int) {
 		if m.Votes == nil {
 			m.Votes = &wire.Receipt{Cert: *cert}
@@ -47,12 +63,12 @@ func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
 }
 
 // tell sends each other arc one message, to which it adds the index of each vote that is news there.
-func (b *Block) tell(c *courier.Courier, isNews func(*wire.Txn, wire.Verdict) bool, add func(m *wire.Shortcut, i int)) {
+func (b *Block) tell(c *courier.Courier, isNews func(*wire.Txn, *wire.Result) bool, add func(m *wire.Shortcut, i int)) {
 	out, i := shortcuts{courier: c, from: b.Arc}, 0
 	for e := range b.Entries {
 		entry := &b.Entries[e]
 		for j := range entry.Signed.Txns {
-			if entry.Step == wire.StepVote && isNews(&entry.Signed.Txns[j], b.Results[i].Verdict) {
+			if entry.Step == wire.StepVote && isNews(&entry.Signed.Txns[j], &b.Results[i]) {
 				out.add(&entry.Signed.Txns[j], func(m *wire.Shortcut) { add(m, i) })
 			}
 			i++

@@ -19,12 +19,16 @@ import (
 // justNow is about a busy arc's time between blocks. A client that uses one all the time then never asks it for a sign of life.
 const justNow = 100 * time.Millisecond
 
-// drawSecrets gives the next attempt its hash locks. A large one has none, since a finisher would have to send it whole, twice.
-func (r *run) drawSecrets() {
-	r.secrets, r.txn.Hashlocks = nil, nil
+// decides reports whether the run's attempts have hash locks. A large one has none, since a finisher would have to send it whole, twice.
+func (r *run) decides() bool {
 	first, last := r.post.cohortAt(r.positions[0]), r.positions[len(r.positions)-1]
-	if len(r.positions) == 1 || first != nil && first.Arc.Contains(last) || r.call.NeedsReceipt ||
-		!txn.MayDecide(r.grant, &r.txn) || parcel.Large(&r.txn) || sendingTime(&r.txn, len(r.positions)) > 0 {
+	return len(r.positions) > 1 && (first == nil || !first.Arc.Contains(last)) && !r.call.NeedsReceipt &&
+		txn.MayDecide(r.grant, &r.txn) && !parcel.Large(&r.txn) && sendingTime(&r.txn, len(r.positions)) == 0
+}
+
+// drawSecrets gives the next attempt its hash locks.
+func (r *run) drawSecrets() {
+	if r.secrets, r.txn.Hashlocks = nil, nil; !r.decides() {
 		return
 	}
 	for range 1 + len(r.positions) {
@@ -112,7 +116,7 @@ func (a *attempt) isSign(verdict wire.Verdict) bool {
 // takeBackIfStalled follows a silence. Each time it waits longer, so that a slow arc still gets to answer.
 func (r *run) takeBackIfStalled(silent []courier.Progress) {
 	a, troubled := r.attempt, func(p courier.Progress) bool { return r.health.troubled[p.Arc] }
-	if a == nil || !slices.ContainsFunc(a.positions, a.hasYes) || !slices.ContainsFunc(silent, troubled) {
+	if a == nil || !a.blind && !slices.ContainsFunc(a.positions, a.hasYes) || !slices.ContainsFunc(silent, troubled) {
 		return
 	}
 	if r.host.Elapsed()-a.began >= 2*(a.firstVote+time.Duration(r.takenBack)*slowAfter) && a.takeBack() {

@@ -43,7 +43,8 @@ func TestCoordinatorsThatHaveNeverMetTellEachOtherOfATransferWithNoLookup(t *tes
 		}
 		return true
 	})
-	_, err := w.office.Do(client.Op{Kind: client.OpAdd, Key: near, Amount: 1}, client.Op{Kind: client.OpAdd, Key: far, Amount: 1})
+	adds := []client.Op{{Kind: client.OpAdd, Key: near, Amount: 1}, {Kind: client.OpAdd, Key: far, Amount: 1}}
+	_, err := w.office.Go(client.Txn{Ops: adds, NeedsReceipt: true}).Wait() // so that they have certificates to show
 	require.NoError(t, err)
 	w.Run(time.Second)
 	require.NotEmpty(t, shortcuts)

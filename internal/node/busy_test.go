@@ -77,7 +77,7 @@ func acquainted(t *testing.T) (w *world, a, b string) {
 	w, a, b = twoArcs(t)
 	w.SetChaos(sim.Chaos{})
 	for range 3 {
-		_, err := w.app.Go(addToBoth(a, b)).Wait()
+		_, err := w.app.Go(citing(addToBoth(a, b))).Wait()
 		require.NoError(t, err)
 		w.Run(time.Second)
 	}
@@ -139,4 +139,21 @@ func TestGoingLastCostsLessWithShortcutsAndWorksWithout(t *testing.T) {
 		took[name] = call.Took
 	}
 	require.Less(t, took["true"], took["lost"]*5/6, "4.5 round trips in place of 6")
+}
+
+func TestCoordinatorsSayNothingOfATransferThatNeitherWaitsFor(t *testing.T) {
+	t.Parallel()
+	for reads, wanted := range map[int]bool{0: false, 40: true, 99: false} {
+		w, a, b := acquainted(t)
+		w.keepReading(map[string]int{b: reads}, b)
+		told := false
+		w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+			_, is := m.(*wire.Shortcut)
+			told = told || is
+			return true
+		}
+		_, err := w.app.Go(addToBoth(a, b)).Wait()
+		require.NoError(t, err)
+		require.Equal(t, wanted, told, reads)
+	}
 }

@@ -19,7 +19,9 @@ type Shortcut struct {
 	Proposed []Hash
 	// InTheWay are attempts whose intents an older vote is waiting for.
 	InTheWay []Hash
-	// Certified are attempts whose yes is in a certified block. That is not proved, and not yet final.
+	// Awaited are attempts whose vote waits in the sender's arc for the receiver's.
+	Awaited []Hash
+	// Certified are such attempts whose yes is in a certified block. That is not proved, and not yet final.
 	Certified []Hash
 	// Votes, if it is set, has committed results, each made Bare.
 	Votes *Receipt

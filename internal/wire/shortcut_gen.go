@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Shortcut) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
@@ -44,11 +44,19 @@ func (z *Shortcut) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Certified)))
-	for za0003 := range z.Certified {
-		o, err = z.Certified[za0003].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Awaited)))
+	for za0003 := range z.Awaited {
+		o, err = z.Awaited[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Certified", za0003)
+			err = msgp.WrapError(err, "Awaited", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Certified)))
+	for za0004 := range z.Certified {
+		o, err = z.Certified[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Certified", za0004)
 			return
 		}
 	}
@@ -72,8 +80,8 @@ func (z *Shortcut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -142,22 +150,44 @@ func (z *Shortcut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Certified")
+		err = msgp.WrapError(err, "Awaited")
 		return
 	}
 	if zb0005 > zf7a4812dlimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Certified) >= int(zb0005) {
-		z.Certified = (z.Certified)[:zb0005]
+	if cap(z.Awaited) >= int(zb0005) {
+		z.Awaited = (z.Awaited)[:zb0005]
 	} else {
-		z.Certified = make([]Hash, zb0005)
+		z.Awaited = make([]Hash, zb0005)
 	}
-	for za0003 := range z.Certified {
-		bts, err = z.Certified[za0003].UnmarshalMsg(bts)
+	for za0003 := range z.Awaited {
+		bts, err = z.Awaited[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Certified", za0003)
+			err = msgp.WrapError(err, "Awaited", za0003)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Certified")
+		return
+	}
+	if zb0006 > zf7a4812dlimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Certified) >= int(zb0006) {
+		z.Certified = (z.Certified)[:zb0006]
+	} else {
+		z.Certified = make([]Hash, zb0006)
+	}
+	for za0004 := range z.Certified {
+		bts, err = z.Certified[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Certified", za0004)
 			return
 		}
 	}
@@ -192,8 +222,12 @@ func (z *Shortcut) Msgsize() (s int) {
 		s += z.InTheWay[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Certified {
-		s += z.Certified[za0003].Msgsize()
+	for za0003 := range z.Awaited {
+		s += z.Awaited[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Certified {
+		s += z.Certified[za0004].Msgsize()
 	}
 	if z.Votes == nil {
 		s += msgp.NilSize
