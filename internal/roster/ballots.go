@@ -10,6 +10,8 @@ import (
 // AllSeats leaves no voter out.
 const AllSeats = ^uint64(0)
 
+const sampledEvery = 8
+
 // Ballots gathers voters' signatures. It checks them in one batch when there are enough, and
 // one by one only if that fails.
 type Ballots struct {
@@ -45,6 +47,9 @@ func (b *Ballots) Add(r *Roster, seat int, digest wire.Hash, signature wire.Sign
 	return echoed
 }
 
+// Discard leaves out a voter that says it has signed something else.
+func (b *Ballots) Discard(seat int) { b.good &^= 1 << seat }
+
 // Verified returns a super-majority's true signatures from among the seats, if there are that many.
 func (b *Ballots) Verified(r *Roster, seats uint64) (wire.Quorum, bool) {
 	return b.Quorum(r, seats, func(quorum wire.Quorum) bool {
@@ -54,6 +59,15 @@ func (b *Ballots) Verified(r *Roster, seats uint64) (wire.Quorum, bool) {
 		}
 		return r.Trust.Verify(others...)
 	})
+}
+
+// Sampled is Verified, for a proof that only a client relies on, and checks anyway. Until a signature has been found false,
+// it checks one in sampledEvery. So liars spoil about that many proofs in an epoch, whose clients ask again.
+func (b *Ballots) Sampled(r *Roster) (wire.Quorum, bool) {
+	if r.forged || bits.OnesCount64(b.good) < r.Cohort.Quorum() || r.Host.Rand().IntN(sampledEvery) == 0 {
+		return b.Verified(r, AllSeats)
+	}
+	return b.Quorum(r, AllSeats, func(wire.Quorum) bool { return true })
 }
 
 // Quorum is Verified, for a caller that checks the batch itself.
@@ -73,7 +87,7 @@ func (b *Ballots) Quorum(r *Roster, seats uint64, check func(wire.Quorum) bool) 
 		for rest := quorum.Signers; rest != 0; rest &= rest - 1 {
 			if seat := bits.TrailingZeros64(rest); !r.Trust.Verify(b.claims[seat]) {
 				b.good &^= 1 << seat
-				r.forgers |= 1 << seat
+				r.forgers, r.forged = r.forgers|1<<seat, true
 			}
 		}
 		if b.good == before {

@@ -38,6 +38,8 @@ type Roster struct {
 
 	// forgers has a bit for each voter whose signature has failed, and so is checked on its own.
 	forgers uint64
+	// forged is set for good once any has.
+	forged bool
 }
 
 // Down reports whether another peer seems to be.

@@ -24,7 +24,7 @@ func (w *world) state(signed []safety.Block, certified ...safety.Unapplied) safe
 
 // ask asks for the signature of one answer. The signature comes at once, or with the next sync.
 func (w *world) ask(state safety.State, height uint64, signature **wire.Signature) (safety.Reads, error) {
-	return w.SignReads(state, height, queries, []wire.Answer{{Query: queries[0].Hash()}}, func(s wire.Signature) { *signature = &s })
+	return w.SignReads(state, height, queries, []wire.Answer{{Query: queries[0].Hash()}}, func(_ *wire.ReadVote, s wire.Signature) { *signature = &s })
 }
 
 func (w *world) signs(state safety.State, height uint64) bool {
@@ -55,7 +55,7 @@ func above(signed []safety.Block, certified ...safety.Unapplied) safety.State {
 
 func TestAReadSignsTheAnswerToItsOwnQuery(t *testing.T) {
 	w := fresh(t)
-	answer, ignore := wire.Answer{Query: queries[0].Hash()}, func(wire.Signature) {}
+	answer, ignore := wire.Answer{Query: queries[0].Hash()}, func(*wire.ReadVote, wire.Signature) {}
 	var signature *wire.Signature
 	_, err := w.ask(w.state(nil), 0, &signature)
 	require.NoError(t, err)

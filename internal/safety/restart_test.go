@@ -14,7 +14,7 @@ func TestNothingIsSignedUntilASuperMajorityHasAnswered(t *testing.T) {
 	w.hear(1, nil)
 	require.False(t, w.Recover())
 	require.False(t, w.follows(w.Certs(9)[9]))
-	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(wire.Signature) {})
+	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(*wire.ReadVote, wire.Signature) {})
 	require.Error(t, err)
 	w.hear(2, nil)
 	require.True(t, w.Recover())

@@ -172,7 +172,7 @@ func TestAHaltedOrClosedVoterSignsNothing(t *testing.T) {
 	w.hear(3, nil)
 	w.recover(nil)
 	require.False(t, w.opens(cert, 1))
-	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(wire.Signature) {})
+	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(*wire.ReadVote, wire.Signature) {})
 	require.Error(t, err)
 	require.NoError(t, w.Leave(w.End(2)))
 	require.Nil(t, w.timeOut())

@@ -23,6 +23,8 @@ type ReadBallot struct {
 	Cohort    Hash
 	ID        uint64
 	Signature Signature
+	// Signed is the start of the digest that was signed, so that a voter whose answers differ is not taken for a forger.
+	Signed uint32
 	// Fingerprint is that of the voter's checkpoints.
 	Fingerprint uint32
 	// Revoked is set instead, to a key among the round's Readers.

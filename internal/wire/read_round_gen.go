@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadBallot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = b
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -27,6 +27,7 @@ func (z *ReadBallot) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signature")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Signed)
 	o = msgp.AppendUint32(o, z.Fingerprint)
 	if z.Revoked == nil {
 		o = msgp.AppendNil(o)
@@ -48,8 +49,8 @@ func (z *ReadBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -65,6 +66,11 @@ func (z *ReadBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	z.Signed, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signed")
 		return
 	}
 	z.Fingerprint, bts, err = msgp.ReadUint32Bytes(bts)
@@ -94,7 +100,7 @@ func (z *ReadBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadBallot) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize() + msgp.Uint32Size
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
 	if z.Revoked == nil {
 		s += msgp.NilSize
 	} else {
