@@ -97,7 +97,8 @@ func TestInALargeRingANewCoordinatorIsPostedLateAndShortcutsReachItMeanwhile(t *
 		}
 		return true
 	})
-	_, err := app.Do(client.Op{Kind: client.OpAdd, Key: near, Amount: 1}, client.Op{Kind: client.OpAdd, Key: far, Amount: 1})
+	adds := []client.Op{{Kind: client.OpAdd, Key: near, Amount: 1}, {Kind: client.OpAdd, Key: far, Amount: 1}}
+	_, err := app.Go(client.Txn{Ops: adds, NeedsReceipt: true}).Wait() // so that there is a certificate to show
 	require.NoError(t, err)
 	r.Run(time.Second)
 	require.True(t, reached)
