@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"testing"
@@ -33,4 +34,12 @@ func TestHostsThatSignOnlyTheirOwnPastsFoundTheSameRing(t *testing.T) {
 	assert.Equal(t, whole.aged[2], part.aged[2])
 	assert.NotEmpty(t, part.aged[2].links)
 	assert.True(t, slices.ContainsFunc(part.aged, func(past paths) bool { return past.links == nil }), "some past is not signed")
+}
+
+func TestAPastsSignaturesAreTrueOnes(t *testing.T) {
+	for i := range byte(50) {
+		signer, digest := New(identity.Ed25519, 1).pastSigner(identity.Seed{i}), wire.Hash{i, 1}
+		key, signature := signer.Key(), signer.Sign(digest)
+		require.True(t, ed25519.Verify(key[:], digest[:], signature[:]))
+	}
 }
