@@ -271,6 +271,8 @@ type Sample struct {
 	Pauses []Pause
 	// Spent is for the runner, which gives it to the Recorder.
 	Spent *Spent
+	// Kinds is what a real peer has sent since its last sample. It is for the runner's lines of progress.
+	Kinds map[string]Tally
 
 	// SentBytes and ReceivedBytes are all of the peer's traffic, with packet headers, if the runner knows.
 	SentBytes, ReceivedBytes uint64

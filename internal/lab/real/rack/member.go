@@ -238,6 +238,8 @@ func (m *member) heard(sample *record.Sample, run int) {
 		m.rack.recorder.Spent(sample.Spent.On(m.rack.host()))
 		sample.Spent = nil
 	}
+	m.rack.kinds.Add(sample.Kinds)
+	sample.Kinds = nil
 	m.latest.Store(sample)
 	if sample.At > -m.rack.Plan.Record.StatusEvery.Duration {
 		kept := *sample

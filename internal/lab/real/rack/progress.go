@@ -61,6 +61,9 @@ func (r *Rack) report() {
 		r.say("at=%.0fs peers=%d/%d %s cpu=%.0f%% stolen=%.0f%% client_cores=%.2f free_memory=%s free_disk=%s",
 			now.Seconds(), r.running(), len(r.members), r.pulse.take(), 100*busy, 100*stolen, float64(ownNow-own)/float64(now-was),
 			gigabytes(proc.FreeMemory()), gigabytes(disk.AvailBytes))
+		if sent := r.kinds.Take(); sent != nil {
+			r.say("sent %s", record.DescribeKinds(sent, float64(max(r.running(), 1))*(now-was).Seconds()))
+		}
 		was, host, own = now, hostNow, ownNow
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type Liar struct {
 func (s *subject) wrapper() (func(host.Host, func(host.Host) host.Machine) host.Machine, error) {
 	if s.Liar == nil {
 		return func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-			return emptying{build(labHost{h, &s.offset})}
+			return emptying{build(labHost{h, &s.offset, &s.kinds})}
 		}, nil
 	}
 	trust, err := identity.NewTrust(identity.Ed25519, s.Liar.Charter)
@@ -32,23 +33,30 @@ func (s *subject) wrapper() (func(host.Host, func(host.Host) host.Machine) host.
 		Accomplice: func(id wire.Key) bool { return slices.Contains(s.Liar.Gang, id) },
 	}
 	return func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-		return emptying{liars.Wrap(config, labHost{h, &s.offset}, build)}
+		return emptying{liars.Wrap(config, labHost{h, &s.offset, &s.kinds}, build)}
 	}, err
 }
 
-// labHost has a wall clock that is wrong, and sends declared data as real bytes.
+// labHost has a wall clock that is wrong, tallies what is sent, and sends declared data as real bytes.
 type labHost struct {
 	host.Host
 	offset *atomic.Int64
+	kinds  *record.Kinds
 }
 
 func (h labHost) Now() time.Time { return h.Host.Now().Add(time.Duration(h.offset.Load())) }
+
+func (h labHost) Send(to host.Addr, m wire.Message) {
+	h.kinds.Note(m)
+	h.Host.Send(to, m)
+}
 
 func (h labHost) SendBulk(to host.Addr, m wire.Message) {
 	if piece, ok := m.(*wire.CopyPiece); ok && piece.Filler > 0 {
 		filled := *piece
 		filled.Data, m = make([]byte, piece.Filler), &filled
 	}
+	h.kinds.Note(m)
 	h.Host.SendBulk(to, m)
 }
 
