@@ -35,6 +35,8 @@ func kindOf(m wire.Message) string {
 }
 func packetKind(p *link.Packet) string {
 	if p.Number == 1 { return "(session)" }
+	if p.Padding > 0 { return "(padding)" }
+	if len(p.Shards) == 0 && p.Ping { return "(pings)" }
 	if len(p.Shards) == 0 { return "(acks)" }
 	return kindOf(p.Shards[0].Note.(*note).message)
 }
