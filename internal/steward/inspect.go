@@ -27,6 +27,7 @@ func (s *Steward) Watch(access Access, apps bool) (*Watch, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.takeBridges()
 	source := inspector{visit: v}
 	v.loop.Call(func() {
 		source.machine = client.NewInspector(v.loop, v.trust, v.Courier)

@@ -263,3 +263,15 @@ func TestALateAnswerDoesNotBringBackALineageThatWasFreed(t *testing.T) {
 	require.True(t, before)
 	require.False(t, after)
 }
+
+// A month-old lineage is a megabyte, and a second's work to check. `health` and `recover --all` ask every arc.
+func TestAViewOfTheWholeRingFetchesNoLineage(t *testing.T) {
+	t.Parallel()
+	r := newAgedRing(t, 0, 20*time.Minute)
+	r.access.Patience = time.Second // the made-up peer answers no checkup
+	w, err := r.ada.Watch(r.access, false)
+	require.NoError(t, err)
+	defer w.Close()
+	require.Eventually(t, func() bool { _, err := w.Survey(t.Context()); return err == nil }, time.Minute, pollEvery)
+	require.False(t, r.wantedLineage.Load())
+}
