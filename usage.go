@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
@@ -112,7 +113,7 @@ func (c *Client) anyArcIn(ctx context.Context, stretch ring.Arc) (ring.Arc, erro
 	ended := make(chan lookup, len(positions))
 	for i, at := range positions {
 		go func() {
-			pause(ctx, time.Duration(i)*lookupLead)
+			nap.Pause(ctx, time.Duration(i)*lookupLead)
 			arc, err := call(ctx, c, func(timeout time.Duration, done func(ring.Arc, error)) func() { return c.core.ArcAt(at, timeout, done) })
 			ended <- lookup{arc, err}
 		}()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 )
 
 // WriteOption adds to the transaction of a write. Unless it says otherwise, it applies to the write's first key.
@@ -116,13 +117,6 @@ func (c *Client) Update(ctx context.Context, key string, change func(old Result)
 		if !errors.Is(err, ErrCheckFailed) {
 			return written, err
 		}
-		pause(ctx, rand.N(1+time.Since(began)<<min(losses, 4)))
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+		nap.Pause(ctx, rand.N(1+time.Since(began)<<min(losses, 4)))
 	}
 }

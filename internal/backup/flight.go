@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 )
 
 // Requests that share a slow link all take as long as their sum, and would time out together.
@@ -102,7 +103,7 @@ func (f flight) retry(ctx context.Context, err error, work func() error) error {
 	}
 	defer f.room.Release(widestFlight)
 	for try := 1; ctx.Err() == nil; try++ {
-		if err = work(); !mayBeCrowded(err) || try == triesAlone || !pause(ctx, drainTime) {
+		if err = work(); !mayBeCrowded(err) || try == triesAlone || !nap.Pause(ctx, drainTime) {
 			break
 		}
 	}

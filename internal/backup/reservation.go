@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -149,7 +150,7 @@ func (r *reservation) raiseIn(ctx context.Context, l *arcLoad, step func(wire.Re
 			r.ripening()
 		}
 		for polls := 0; err == nil && got.Level < bytes && got.Asking && polls < ripePolls; polls++ {
-			if !pause(ctx, max(txn.Ripening*time.Duration(1-polls), time.Second)) {
+			if !nap.Pause(ctx, max(txn.Ripening*time.Duration(1-polls), time.Second)) {
 				return interrupted(ctx)
 			}
 			got, err = step(wire.ReserveKeep, nil)
@@ -179,7 +180,7 @@ func (l *arcLoad) levels(bytes int64) *wire.Levels {
 
 // keep renews it until ctx ends. An arc that misses one turn has many more.
 func (r *reservation) keep(ctx context.Context) {
-	for pause(ctx, txn.ReservationLife/24) {
+	for nap.Pause(ctx, txn.ReservationLife/24) {
 		if r.begun.Load() {
 			_ = r.everywhere(ctx, wire.ReserveKeep)
 		}
@@ -208,14 +209,4 @@ func (c fenced) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, err
 		err = errTakenOver
 	}
 	return reply, err
-}
-
-// pause reports whether ctx outlasted it.
-func pause(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-time.After(length):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

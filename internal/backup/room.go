@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
@@ -36,7 +37,7 @@ func (p patient) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, er
 		if p.waiting != nil {
 			p.waiting()
 		}
-		if !pause(ctx, roomPoll) {
+		if !nap.Pause(ctx, roomPoll) {
 			return reply, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -272,10 +273,8 @@ func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
 		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != client.CodeUnavailable || errors.Is(err, client.ErrClosed) {
 			return value, err
 		}
-		select {
-		case <-ctx.Done():
+		if !nap.Pause(ctx, time.Second) {
 			return value, err
-		case <-time.After(time.Second):
 		}
 	}
 }

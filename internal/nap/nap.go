@@ -6,6 +6,7 @@
 package nap
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -18,6 +19,16 @@ type Timer interface {
 
 // Plain is a Timer of the runtime's, which needs no file and follows a test's false clock.
 func Plain(ring func()) Timer { return time.AfterFunc(0, ring) }
+
+// Pause waits on a timer of the runtime's, and reports whether ctx outlasted it.
+func Pause(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // Bell holds one ring until it is taken.
 type Bell chan struct{}

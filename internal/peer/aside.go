@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/store"
 )
@@ -86,10 +87,8 @@ func (p *Peer) nearbyArcsAreHeld(ctx context.Context) bool {
 // It does not wait for a copy that lacks room, since others have that arc, and the room may be the store's.
 func (p *Peer) eraseAsides(ctx context.Context, log *slog.Logger) {
 	for paths, last := p.asides(); len(paths) > 0; paths, last = p.asides() {
-		select {
-		case <-ctx.Done():
+		if !nap.Pause(ctx, asidePoll) {
 			return
-		case <-time.After(asidePoll):
 		}
 		behind := slices.ContainsFunc(p.Status().Arcs, func(arc node.ArcStatus) bool { return !arc.Current && !arc.CopyLacksRoom })
 		if behind || time.Since(last).Abs() < asideGrace || !p.nearbyArcsAreHeld(ctx) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/link"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -101,10 +102,7 @@ func (p *Peer) startMeter(log *slog.Logger) {
 	var counting sync.WaitGroup
 	counting.Go(func() {
 		for ctx.Err() == nil {
-			select {
-			case <-time.After(link.KeepAlive):
-			case <-ctx.Done():
-			}
+			nap.Pause(ctx, link.KeepAlive)
 			counted := p.meter.look(new(p.Status()))
 			_ = p.call(func() { p.node.LimitReach(counted.Ceiling) }) // a peer that has failed offers nothing
 			if err := jsonfile.Write(p.home.path(monthFile), counted, jsonfile.Public); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/nap"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -97,7 +98,7 @@ func (p Part) View(ctx context.Context, c Client, read func(Reader) error) (err 
 		if lost != nil {
 			room *= roomGrowth
 		}
-		pause(ctx, held) // the writers' turn
+		nap.Pause(ctx, held) // the writers' turn
 	}
 	return err
 }
@@ -193,7 +194,7 @@ func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPh
 		if *pin = after; pin.Phase == want {
 			return nil
 		}
-		if pause(ctx, wait); pin.Phase != wire.PinDraining || ctx.Err() != nil {
+		if nap.Pause(ctx, wait); pin.Phase != wire.PinDraining || ctx.Err() != nil {
 			return client.Errorf(client.CodeUnavailable, "found no instant: arc %v split, the app's transactions there did not end in time, or backup devices have lately held its writes for too long; retry", pin.Arc)
 		}
 	}
@@ -219,11 +220,4 @@ func (s *snapshot) Get(ctx context.Context, key string) (client.Result, error) {
 		_, err = client.ReadOn(&got, got.Number, page)
 	}
 	return got, err
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
