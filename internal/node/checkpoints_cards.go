@@ -84,14 +84,8 @@ func (a appCards) anyFull() bool {
 	return false
 }
 
-func (cp *checkpoints) appCardsOf(issuer wire.Key) (cards []wire.Card) {
-	cp.Disk.Scan(kv.Prefixed(slices.Concat(appCardsPrefix, issuer[:])), func(_, value []byte) bool {
-		var card wire.Card
-		kv.MustParse(value, &card)
-		cards = append(cards, card)
-		return true
-	})
-	return cards
+func (cp *checkpoints) appCardsOf(issuer wire.Key) []wire.Card {
+	return kv.Records[wire.Card](cp.Disk, slices.Concat(appCardsPrefix, issuer[:]))
 }
 
 func (cp *checkpoints) onCardsAsk(from host.Sender, ask *wire.CardsAsk) {

@@ -65,14 +65,8 @@ func nomineeKey(nominee *wire.Nominee) []byte {
 	return slices.Concat(nomineesPrefix, id[:])
 }
 
-func (rc *recovery) nominees() (nominees []wire.Nominee) {
-	rc.Disk.Scan(kv.Prefixed(nomineesPrefix), func(_, value []byte) bool {
-		var nominee wire.Nominee
-		kv.MustParse(value, &nominee)
-		nominees = append(nominees, nominee)
-		return true
-	})
-	return nominees
+func (rc *recovery) nominees() []wire.Nominee {
+	return kv.Records[wire.Nominee](rc.Disk, nomineesPrefix)
 }
 
 // forgetNominees deletes those whose generation has begun, once the peer can no longer be asked about the one before.

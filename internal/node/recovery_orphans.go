@@ -30,14 +30,11 @@ func (rc *recovery) noteOrphans(h *holding, later *lineage.Proved) {
 }
 
 func (rc *recovery) orphanWarnings() (warnings []warning) {
-	rc.Disk.Scan(kv.Prefixed(orphansPrefix), func(_, value []byte) bool {
-		var note wire.Holding
-		kv.MustParse(value, &note)
+	for _, note := range kv.Records[wire.Holding](rc.Disk, orphansPrefix) {
 		if rc.within(orphanLife, note.Since) {
 			warnings = append(warnings, warning{text: fmt.Sprintf(
 				"a recovery of arc %s left out blocks that this peer had committed, so saved writes may be lost: tell the stewards", note.Arc.Arc)})
 		}
-		return true
-	})
+	}
 	return warnings
 }

@@ -27,12 +27,9 @@ type regained struct {
 
 func (rc *recovery) loadRegained() {
 	rc.regained.copying = rc.Host.Elapsed()
-	rc.Disk.Scan(kv.Prefixed(regainedPrefix), func(_, value []byte) bool {
-		var arc wire.Arc
-		kv.MustParse(value, &arc)
+	for _, arc := range kv.Records[wire.Arc](rc.Disk, regainedPrefix) {
 		rc.regained.arcs = append(rc.regained.arcs, arc.Arc)
-		return true
-	})
+	}
 }
 
 func (rc *recovery) regain(arc ring.Arc) []kv.Change {

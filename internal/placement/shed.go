@@ -14,12 +14,9 @@ import (
 var shedPrefix = []byte("p/shed/")
 
 func loadShed(disk kv.Reader) (arcs []ring.Arc) {
-	disk.Scan(kv.Prefixed(shedPrefix), func(_, value []byte) bool {
-		var arc wire.Arc
-		kv.MustParse(value, &arc)
+	for _, arc := range kv.Records[wire.Arc](disk, shedPrefix) {
 		arcs = append(arcs, arc.Arc)
-		return true
-	})
+	}
 	return arcs
 }
 
