@@ -61,3 +61,9 @@ func TestACrashKeepsLargeAndSmallWritesInOrder(t *testing.T) {
 		require.NoError(t, after.Close())
 	}
 }
+
+func (b *ballast) bytes() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held
+}
