@@ -44,7 +44,7 @@ func TestAClockThatIsSetBackLengthensNoSurvey(t *testing.T) {
 		}
 		return time.Since(then) - time.Hour
 	}(`
-	program := variant.BuildTests(t, "../steward", ".", variant.Edit{File: "survey.go", Old: "time.Since(", New: since})
+	program := variant.BuildTests(t, "../steward", ".", variant.Edit{File: "surveyor.go", Old: "time.Since(", New: since})
 	output, err := exec.CommandContext(t.Context(), program, "-test.v", "-test.run=^TestASurveyGivesUpOnASilentArc$").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "--- PASS")
