@@ -211,6 +211,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A faster CI](faster-ci.md)
 - [Every large scenario in two hours](large-runs.md)
 - [A manual for each reader](manual-by-reader.md)
+- [The size of the product](size-of-the-product.md)
 - [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 - [Splitting `Node` into parts](parts-of-a-node.md)
 - [Money that seemed to be lost](short-drains.md)
