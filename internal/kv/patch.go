@@ -26,12 +26,16 @@ func (p *Patch) Write(changes []Change, cleared ...Range) {
 			p.Cleared = append(p.Cleared, Range{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
 		}
 	}
-	fresh, keyBytes := make([]Change, 0, len(changes)), 0
+	if len(p.Changes) == 0 && ascend(changes) {
+		p.Changes = withOwnKeys(slices.Clone(changes))
+		return
+	}
+	fresh := make([]Change, 0, len(changes))
 	for _, change := range changes {
 		if i, found := search(p.Changes, change.Key); found {
 			p.Changes[i].Value = change.Value
 		} else {
-			fresh, keyBytes = append(fresh, change), keyBytes+len(change.Key)
+			fresh = append(fresh, change)
 		}
 	}
 	if !slices.IsSortedFunc(fresh, byKey) {
@@ -40,15 +44,38 @@ func (p *Patch) Write(changes []Change, cleared ...Range) {
 	slices.Reverse(fresh) // so that each key's last change is kept
 	fresh = slices.CompactFunc(fresh, func(a, b Change) bool { return byKey(a, b) == 0 })
 
-	old, keys := len(p.Changes), make([]byte, 0, keyBytes)
-	p.Changes = append(p.Changes, fresh...)
+	old := len(p.Changes)
+	p.Changes = append(p.Changes, withOwnKeys(fresh)...)
 	for i, change := range fresh { // merged from the back
 		at, _ := search(p.Changes[:old], change.Key)
 		before := len(fresh) - 1 - i
 		copy(p.Changes[at+before+1:], p.Changes[at:old])
-		keys = append(keys, change.Key...)
-		p.Changes[at+before], old = Change{slices.Clip(keys[len(keys)-len(change.Key):]), change.Value}, at
+		p.Changes[at+before], old = change, at
 	}
+}
+
+func ascend(changes []Change) bool {
+	for i := 1; i < len(changes); i++ {
+		if byKey(changes[i-1], changes[i]) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// withOwnKeys lays copies of the keys side by side.
+func withOwnKeys(changes []Change) []Change {
+	size := 0
+	for i := range changes {
+		size += len(changes[i].Key)
+	}
+	keys := make([]byte, 0, size)
+	for i := range changes {
+		start := len(keys)
+		keys = append(keys, changes[i].Key...)
+		changes[i].Key = slices.Clip(keys[start:])
+	}
+	return changes
 }
 
 // Find reports whether the patch decides a key's value.

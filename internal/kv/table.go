@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -100,43 +101,57 @@ func (t *table) compare(a, b rank) int {
 	return bytes.Compare(t.changes[a.index].Key, t.changes[b.index].Key)
 }
 
-// sort orders keys that agree on so many bytes, eight bytes at a time. A hot key's request ids agree on 26.
-func (t *table) sort(ranks []rank, agreed int) {
-	const few, longestKey = 8, 128
-	for i := range ranks {
-		key := t.changes[ranks[i].index].Key
-		ranks[i].first = firstBytes(key[min(agreed, len(key)):])
+// sort orders the indexes of keys that agree on so many bytes. It sorts plain numbers, each with a key's next
+// bits above its index, and then those that tie. A hot key's request ids agree on 26 bytes.
+func (t *table) sort(indexes []uint64, agreed int) {
+	const few = 4
+	indexBits := bits.Len(uint(len(t.changes)))
+	mask := uint64(1)<<indexBits - 1
+	key := func(index uint64) []byte { return t.changes[index&mask].Key }
+	first, common := key(indexes[0]), math.MaxInt
+	for i := 1; i < len(indexes) && common > agreed; i++ {
+		other := key(indexes[i])
+		if common = min(common, len(first), len(other)); common > agreed && string(first[agreed:common]) != string(other[agreed:common]) {
+			for common = agreed; first[common] == other[common]; {
+				common++
+			}
+		}
 	}
-	if len(ranks) <= few || agreed > longestKey {
-		slices.SortFunc(ranks, t.compare)
+	if len(indexes) <= few || common < agreed {
+		slices.SortFunc(indexes, func(a, b uint64) int { return bytes.Compare(key(a), key(b)) })
 		return
 	}
-	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Compare(a.first, b.first) })
-	for len(ranks) > 1 {
-		first, ties := ranks[0].first, 1
-		for ties < len(ranks) && ranks[ties].first == first {
+	for i, index := range indexes {
+		k := key(index)
+		indexes[i] = firstBytes(k[min(common, len(k)):])&^mask | index&mask
+	}
+	slices.Sort(indexes)
+	for len(indexes) > 1 {
+		ties := 1
+		for ties < len(indexes) && indexes[ties]^indexes[0] <= mask {
 			ties++
 		}
 		if ties > 1 {
-			t.sort(ranks[:ties], agreed+8)
-			for i := range ties {
-				ranks[i].first = first
-			}
+			t.sort(indexes[:ties], common+(64-indexBits)/8)
 		}
-		ranks = ranks[ties:]
+		indexes = indexes[ties:]
 	}
 }
 
 // order sorts the new changes, and merges them with the rest from the back.
 func (t *table) order() []rank {
 	old := len(t.sorted)
-	fresh := make([]rank, len(t.changes)-old)
+	if old == len(t.changes) {
+		return t.sorted
+	}
+	fresh, mask := make([]uint64, len(t.changes)-old), uint64(1)<<bits.Len(uint(len(t.changes)))-1
 	for i := range fresh {
-		fresh[i].index = old + i
+		fresh[i] = uint64(old + i)
 	}
 	t.sort(fresh, 0)
-	t.sorted = append(t.sorted, fresh...)
-	for i, r := range slices.Backward(fresh) {
+	t.sorted = slices.Grow(t.sorted, cap(t.changes)-old)[:len(t.changes)]
+	for i, index := range slices.Backward(fresh) {
+		r := rank{firstBytes(t.changes[index&mask].Key), int(index & mask)}
 		near := 1 // its place is most likely close to the last one's
 		for near < old && t.compare(t.sorted[old-near], r) > 0 {
 			near *= 2
@@ -161,15 +176,9 @@ func (t *table) from(within Range) func() (Change, bool) {
 
 // inOrder lists them all. A store goes through the keys several times, so they are laid out in that order too.
 func (t *table) inOrder() []Change {
-	changes, size := make([]Change, len(t.changes)), 0
+	changes := make([]Change, len(t.changes))
 	for i, r := range t.order() {
 		changes[i] = t.changes[r.index]
-		size += len(changes[i].Key)
 	}
-	keys := make([]byte, 0, size)
-	for i, change := range changes {
-		keys = append(keys, change.Key...)
-		changes[i].Key = slices.Clip(keys[len(keys)-len(change.Key):])
-	}
-	return changes
+	return withOwnKeys(changes)
 }

@@ -89,6 +89,7 @@ func (s *Store) dropDead(ctx context.Context, enough func() bool) error {
 
 // endRewrite deletes the file of one that has failed, which Pebble forgets. Nor does it report the error.
 func (s *Store) endRewrite(info pebble.BlobFileRewriteInfo) {
+	s.settled.tablesChanged.Store(true)
 	discard := s.files.discardRewrite.Swap(nil)
 	if info.Err == nil || errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 		return

@@ -32,6 +32,8 @@ func (s *Store) options() *pebble.Options {
 			BackgroundError:      func(err error) { s.check(unlessNoRoom(err)) },
 			CompactionBegin:      func(pebble.CompactionInfo) { s.files.beginCompaction() },
 			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { s.files.beginCompaction() },
+			FlushEnd:             func(pebble.FlushInfo) { s.settled.tablesChanged.Store(true) },
+			CompactionEnd:        func(pebble.CompactionInfo) { s.settled.tablesChanged.Store(true) },
 			BlobFileRewriteEnd:   s.endRewrite,
 			DataCorruption:       func(info pebble.DataCorruptionInfo) { s.config.Fatal(s.corrupt(info.Details)) },
 		},

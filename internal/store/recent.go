@@ -66,10 +66,13 @@ func (r *recent) get(key []byte) ([]byte, bool) {
 
 // put notes a key's value, which may be nil. Blocks and votes are always being written and seldom read.
 func (r *recent) put(key, value []byte) {
-	if kv.Agreement.Contains(key) {
-		return
+	if !kv.Agreement.Contains(key) {
+		hash, _ := r.forget(key)
+		r.keep(hash, key, value)
 	}
-	hash, _ := r.forget(key)
+}
+
+func (r *recent) keep(hash uint64, key, value []byte) {
 	if len(key)+len(value) > largestRecent {
 		return
 	}
@@ -81,8 +84,8 @@ func (r *recent) put(key, value []byte) {
 
 // change keeps a record up to date. One that nobody has read, such as a copy's, would only push others out.
 func (r *recent) change(c kv.Change) {
-	if _, had := r.forget(c.Key); had && c.Value != nil {
-		r.put(c.Key, c.Value)
+	if hash, had := r.forget(c.Key); had && c.Value != nil && !kv.Agreement.Contains(c.Key) {
+		r.keep(hash, c.Key, c.Value)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,6 +25,10 @@ type settled struct {
 	// seeker serves Get from one batch to the next. Unlike Pebble's own Get, it asks the last
 	// level's Bloom filters, which matters because every new request id is an absent key.
 	seeker *pebble.Iterator
+	// flushed is a seeker of the tables alone, which have the writes up to flushedNumber. It lasts until they have changed.
+	flushed       *pebble.Iterator
+	flushedNumber uint64
+	tablesChanged atomic.Bool
 	// compactions counts those that wait for the room of the tables which a seeker would hold on to.
 	compactions int
 }
@@ -70,20 +75,61 @@ func (d *settled) seek(key []byte) (value []byte, err error) {
 			return nil, err
 		}
 	}
+	return d.seekWith(d.seeker, key)
+}
+
+// getFlushed reports false unless the tables have a key's last write.
+func (d *settled) getFlushed(key []byte, lastWrite uint64) ([]byte, bool) {
+	value, ok, err := d.seekFlushed(key, lastWrite)
+	d.tables.check(err)
+	return value, ok
+}
+
+func (d *settled) seekFlushed(key []byte, lastWrite uint64) (value []byte, ok bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.compactions > 0 {
-		defer d.dropSeeker()
+		return nil, false, nil
 	}
-	if !d.seeker.SeekPrefixGE(key) {
-		return nil, d.seeker.Error()
+	if d.flushed == nil {
+		if d.flushed, err = d.tables.from.NewIter(&pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}); err != nil {
+			return nil, false, err
+		}
+		if d.flushedNumber = 0; d.flushed.SeekGE(numberPrefix) && bytes.HasPrefix(d.flushed.Key(), numberPrefix) {
+			d.flushedNumber = binary.BigEndian.Uint64(d.flushed.Key()[len(numberPrefix):])
+		}
 	}
-	value, err = d.seeker.ValueAndErr()
+	if lastWrite > d.flushedNumber {
+		return nil, false, d.flushed.Error()
+	}
+	value, err = d.seekWith(d.flushed, key)
+	return value, true, err
+}
+
+func (d *settled) seekWith(seeker *pebble.Iterator, key []byte) ([]byte, error) {
+	if d.compactions > 0 {
+		defer drop(&d.seeker)
+	}
+	if !seeker.SeekPrefixGE(key) {
+		return nil, seeker.Error()
+	}
+	value, err := seeker.ValueAndErr()
 	return bytes.Clone(value), err
 }
 
-func (d *settled) dropSeeker() {
-	if d.seeker != nil {
-		_ = d.seeker.Close() // it has only the error of its last seek
-		d.seeker = nil
+func drop(seeker **pebble.Iterator) {
+	if *seeker != nil {
+		_ = (*seeker).Close() // it has only the error of its last seek
+		*seeker = nil
+	}
+}
+
+// renewSeekers follows each batch.
+func (d *settled) renewSeekers() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if drop(&d.seeker); d.tablesChanged.Swap(false) {
+		drop(&d.flushed)
 	}
 }
 
@@ -93,7 +139,8 @@ func (d *settled) countCompactions(more int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.compactions += more
-	d.dropSeeker()
+	drop(&d.seeker)
+	drop(&d.flushed)
 }
 
 // settle applies the sealed patches up to a number, whose writes must have been synced.
@@ -106,7 +153,10 @@ func (s *Store) settle(number uint64) {
 			break
 		}
 		s.settled.briefs.apply(p)
-		lasting := slices.DeleteFunc(slices.Clone(p.Changes), func(c kv.Change) bool { return c.Value != nil && kv.IsBrief(c.Key) })
+		lasting := p.Changes
+		if len(p.places) > 0 {
+			lasting = slices.DeleteFunc(slices.Clone(lasting), func(c kv.Change) bool { return c.Value != nil && kv.IsBrief(c.Key) })
+		}
 		s.commit(p.last, lasting, p.Cleared)
 		s.ease(s.unsettled.dropOldest)
 	}
@@ -140,7 +190,7 @@ func (s *Store) commit(number uint64, changes []kv.Change, cleared []kv.Range) {
 	s.check(batch.Commit(pebble.NoSync))
 	s.check(batch.Close())
 	d.number = number
-	d.closeSeeker()
+	d.renewSeekers()
 }
 
 // retire has Pebble take over from the log's oldest files, in the background. It waits
