@@ -10,7 +10,7 @@ import (
 
 // rules is what a log does differently under the frozen rules and the live ones.
 type rules interface {
-	run(b *Block, bodies []wire.Hash) error
+	run(b *Block, digests *txn.Digests) error
 	earliestAfter(b *Block) wire.Time
 }
 
@@ -21,12 +21,12 @@ func (l *Log) rules() rules {
 	return liveRules{l}
 }
 
-// run runs a drafted block's entries. Given their bodies, it bounds their work as a voter does.
-func (l *Log) run(b *Block, bodies []wire.Hash) error {
+// run runs a drafted block's entries. Given their digests, it bounds their work as a voter does.
+func (l *Log) run(b *Block, digests *txn.Digests) error {
 	if len(b.Entries) == 0 {
 		return nil
 	}
-	return l.rules().run(b, bodies)
+	return l.rules().run(b, digests)
 }
 
 // EarliestAfter is the least time that a block's child may have.
@@ -34,11 +34,11 @@ func (l *Log) EarliestAfter(b *Block) wire.Time { return l.rules().earliestAfter
 
 type liveRules struct{ *Log }
 
-func (l liveRules) run(b *Block, bodies []wire.Hash) (err error) {
-	if bodies == nil {
+func (l liveRules) run(b *Block, digests *txn.Digests) (err error) {
+	if digests == nil {
 		b.Effect = txn.Execute(b.Layer, l.Context(b), b.Entries)
 	} else {
-		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, bodies)
+		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, *digests)
 	}
 	return err
 }
@@ -49,12 +49,12 @@ func (l liveRules) earliestAfter(b *Block) wire.Time {
 
 type frozenRules struct{ *Log }
 
-func (l frozenRules) run(b *Block, bodies []wire.Hash) (err error) {
+func (l frozenRules) run(b *Block, digests *txn.Digests) (err error) {
 	at := l.context(b)
 	at.Tally = b.Prior.Tally
 	defer txn.Blame(at.Arc)
 	var effect legacy.Effect
-	if bodies != nil {
+	if digests != nil {
 		effect, err = legacy.Check(b.Layer, at, b.Entries)
 	} else {
 		effect = legacy.Execute(b.Layer, at, b.Entries)

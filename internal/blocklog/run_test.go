@@ -23,7 +23,7 @@ func TestAClosingCohortRunsCertifiedEntriesAndNoProposedOnes(t *testing.T) {
 		fetched, err := h.Log.RunFetched(stored.Hashed, h.Log.Root(), new(int))
 		require.NoError(t, err)
 		require.Equal(t, stored.Outcome(), fetched.Outcome())
-		_, err = h.Log.Check(stored.Hashed, txn.Bodies(stored.Entries), h.Log.Root())
+		_, err = h.Log.Check(stored.Hashed, txn.Digests{Bodies: txn.Bodies(stored.Entries)}, h.Log.Root())
 		require.ErrorContains(t, err, "closing")
 	}
 }

@@ -38,7 +38,7 @@ func (m *Mempool) hand(requests []*request) {
 		case m.queue != nil:
 			s.timedElsewhere = s.timedElsewhere || s.timing != nil
 			m.stopTiming(s)
-			if m.queue.add(s.sender, s.entry, m.Host.Elapsed()) != nil {
+			if m.queue.add(s.sender, s.entry, m.Host.Elapsed(), s.ticket) != nil {
 				m.remove(s) // its client will send it again
 			}
 		case s.timing != nil:

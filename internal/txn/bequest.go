@@ -21,7 +21,7 @@ func (b *block) chargeBequest() {
 	Intents(&b.layer, b.Arc, nil, func(body wire.Hash, request func() wire.Signed) bool {
 		if entry := (wire.Entry{Step: wire.StepVote, Signed: request()}); !seen[body] && afresh(entry.Signed.Txns[0].App) {
 			seen[body] = true
-			b.partOf(&entry, &entry.Signed.Txns[0], &wire.Result{Ticket: wire.Ticket{Body: body}}).inheritIntent()
+			b.partOf(&entry, &entry.Signed.Txns[0], nil, &wire.Result{Ticket: wire.Ticket{Body: body}}).inheritIntent()
 		}
 		return !b.cutShort(start)
 	})

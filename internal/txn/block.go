@@ -2,6 +2,7 @@ package txn
 
 import (
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -27,8 +28,8 @@ type block struct {
 	resultBytes int
 	stamps      uint64
 	usages      []*usage
-	usageByApp  map[wire.ID]*usage
-	pinsByApp   map[wire.ID]*pins
+	usageByApp  byApp[usage]
+	pinsByApp   byApp[pins]
 	logs        []*changeLog
 	logByKey    map[string]*changeLog
 	horizon     *wire.Time
@@ -51,19 +52,48 @@ type block struct {
 	scratch []byte
 }
 
+// byApp has a block's working copies of one kind of record. A step asks several times, and mostly for the last step's app.
+type byApp[T any] struct {
+	all     map[wire.ID]*T
+	lastApp wire.ID
+	last    *T
+}
+
+func (m *byApp[T]) get(app wire.ID) *T {
+	if app != m.lastApp || m.last == nil {
+		m.lastApp, m.last = app, m.all[app]
+	}
+	return m.last
+}
+
+func (m *byApp[T]) add(app wire.ID, record *T) *T {
+	if m.all == nil {
+		m.all = map[wire.ID]*T{}
+	}
+	m.all[app] = record
+	return record
+}
+
+// Digests is the hashes that admitting a block works out, and running it needs again.
+type Digests struct {
+	Bodies []wire.Hash
+	// places, if set, has those of each transaction in turn, but for chores.
+	places []ring.Position
+}
+
 // Execute runs admitted entries, which may come in any order and any number of times.
 func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
 	defer Blame(at.Arc)
 	bodies := Bodies(entries)
-	effect, _ := begin(layer, at, len(bodies), false).run(entries, bodies) // only a proposed block fails
+	effect, _ := begin(layer, at, len(bodies), false).run(entries, Digests{Bodies: bodies}) // only a proposed block fails
 	return effect
 }
 
-// Check is Execute for a block that has no certificate yet, given its Bodies. It stops with
+// Check is Execute for a block that has no certificate yet. It stops with
 // ErrTooMuchWork where Fill would have ended the block, and the layer is then of no use.
-func Check(layer *kv.Layer, at Context, entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
+func Check(layer *kv.Layer, at Context, entries []wire.Entry, digests Digests) (Effect, error) {
 	defer Blame(at.Arc)
-	return begin(layer, at, len(bodies), true).run(entries, bodies)
+	return begin(layer, at, len(digests.Bodies), true).run(entries, digests)
 }
 
 func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
@@ -79,14 +109,18 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	return b
 }
 
-func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
+func (b *block) run(entries []wire.Entry, d Digests) (Effect, error) {
 	for i := range entries {
 		entry := &entries[i]
 		for j := range entry.Signed.Txns {
 			if b.proposed && b.overfull() {
 				return Effect{}, ErrTooMuchWork
 			}
-			if !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
+			t, places := &entry.Signed.Txns[j], []ring.Position(nil)
+			if names := len(t.Checks) + len(t.Ops); d.places != nil && entry.Step <= wire.StepProbe {
+				places, d.places = d.places[:names], d.places[names:]
+			}
+			if !b.step(entry, t, d.Bodies[len(b.results)], places, nil) {
 				return Effect{}, ErrWithheld
 			}
 		}
@@ -120,7 +154,7 @@ func (b *block) exhausted() bool {
 
 // step runs one transaction of an entry. Given a queue, it instead leaves a vote that meets a
 // conflict undone, changes nothing, and reports false. A proposed block does so with one that lacks its values.
-func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *queue) bool {
+func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, places []ring.Position, patient *queue) bool {
 	b.result = wire.Result{
 		Ticket: wire.Ticket{Body: body, Step: entry.Step},
 		App:    t.App, ID: t.ID, Attempt: t.Attempt, Arc: wire.Arc{Arc: b.Arc}, Verdict: wire.VerdictDone,
@@ -132,7 +166,7 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 	case isRecall(entry, t):
 		b.recall(t)
 	case entry.Step <= wire.StepProbe:
-		if !b.partOf(entry, t, result).step(patient) {
+		if !b.partOf(entry, t, places, result).step(patient) {
 			return false
 		}
 		b.part.tellInherited()

@@ -257,7 +257,7 @@ func TestVotersHoldABlocksClocksToTheirOwn(t *testing.T) {
 
 	without := func(op wire.Op) error {
 		entries := []wire.Entry{a.Vote(a.request(op))}
-		_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
+		_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Digests{Bodies: txn.Bodies(entries)})
 		return err
 	}
 	require.NoError(t, without(put(x, "v")))

@@ -61,7 +61,7 @@ func Counts(state kv.Reader, at Context) (running, worked map[string]int64) {
 	Intents(state, at.Arc, nil, func(body wire.Hash, request func() wire.Signed) bool {
 		if entry := (wire.Entry{Step: wire.StepVote, Signed: request()}); !seen[body] {
 			seen[body] = true
-			p := b.partOf(&entry, &entry.Signed.Txns[0], &wire.Result{Ticket: wire.Ticket{Body: body}})
+			p := b.partOf(&entry, &entry.Signed.Txns[0], nil, &wire.Result{Ticket: wire.Ticket{Body: body}})
 			for j, op := range p.txn.Ops {
 				if voted, _ := p.memos[0].vote(); voted.Yes() && p.opCells[j] >= 0 && op.Kind != wire.OpGet {
 					reserved(p.txn.App, KeyFootprint(len(op.Label))+ItemFootprint(len(op.Value)))

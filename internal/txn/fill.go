@@ -82,7 +82,7 @@ type filling struct {
 }
 
 func (f *filling) addChore(entry wire.Entry) {
-	f.step(&entry, &entry.Signed.Txns[0], entry.Signed.Txns[0].Hash(), nil)
+	f.step(&entry, &entry.Signed.Txns[0], entry.Signed.Txns[0].Hash(), nil, nil)
 	f.entries = Pack(f.entries, &entry)
 }
 
@@ -95,7 +95,7 @@ func (f *filling) fits(w *waiter, bytes int) bool {
 // try runs a waiter, unless it should stay queued. Voters never do the work for one that does.
 func (f *filling) try(w *waiter) bool {
 	before, dated := f.layer.work, f.dated
-	if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
+	if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, nil, &f.queue) {
 		return true
 	}
 	f.wasted, f.layer.work, f.dated = f.wasted+f.layer.work-before, before, dated

@@ -16,7 +16,7 @@ import (
 func (a testArc) check(entries ...wire.Entry) error {
 	at := a.Context
 	at.Height++
-	_, err := txn.Check(kv.NewLayer(a.State), at, entries, txn.Bodies(entries))
+	_, err := txn.Check(kv.NewLayer(a.State), at, entries, txn.Digests{Bodies: txn.Bodies(entries)})
 	return err
 }
 

@@ -63,14 +63,10 @@ func ended(pin wire.Pin) bool { return pin.Phase == wire.PinEnded }
 
 // pinsOf reads past the meter, as usageOf does.
 func (b *block) pinsOf(app wire.ID) *pins {
-	if all := b.pinsByApp[app]; all != nil {
+	if all := b.pinsByApp.get(app); all != nil {
 		return all
 	}
-	if b.pinsByApp == nil {
-		b.pinsByApp = map[wire.ID]*pins{}
-	}
-	b.pinsByApp[app] = loadPins(b.layer.Layer, b.Arc, app)
-	return b.pinsByApp[app]
+	return b.pinsByApp.add(app, loadPins(b.layer.Layer, b.Arc, app))
 }
 
 func (b *block) savePins(all *pins) {

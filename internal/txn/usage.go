@@ -76,7 +76,7 @@ func (b *block) whileFull(count int64) int64 {
 
 // usageOf reads past the meter, since Fill may have loaded a usage for a vote that it then held back.
 func (b *block) usageOf(app wire.ID) *usage {
-	if u := b.usageByApp[app]; u != nil {
+	if u := b.usageByApp.get(app); u != nil {
 		return u
 	}
 	load := func(key []byte, into wire.Record) usageRecord {
@@ -100,11 +100,8 @@ func (b *block) usageOf(app wire.ID) *usage {
 	if u.pardon = load(forgivenKey(b.Arc, app), &pardon); pardon.Depth == b.Arc.Depth {
 		u.forgiven = pardon.Bytes
 	}
-	if b.usageByApp == nil {
-		b.usageByApp = map[wire.ID]*usage{}
-	}
-	b.usageByApp[app], b.usages = u, append(b.usages, u)
-	return u
+	b.usages = append(b.usages, u)
+	return b.usageByApp.add(app, u)
 }
 
 func (b *block) saveUsages() {

@@ -40,7 +40,7 @@ func Passing(state kv.Reader, arc ring.Arc) (bytes uint64) {
 	defer Blame(arc)
 	b := &block{Context: Context{Arc: arc}, layer: meter{Layer: kv.NewLayer(state)}}
 	scanSome(state, kv.Prefixed(spaceOverhead.key(arc.Start)), maxSweepSteps, func(key, _ []byte) bool {
-		if app := idOf(key, 0); b.usageByApp[app] == nil {
+		if app := idOf(key, 0); b.usageByApp.get(app) == nil {
 			bytes += uint64(b.usageOf(app).wholeOverhead())
 		}
 		return true

@@ -58,7 +58,7 @@ func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 	// Resolutions that would not fit one block wait for their blocks.
 	for i := 0; i < len(resolutions) && !v.ahead.overworked(); i++ {
 		r := resolutions[i]
-		p := v.ahead.partOf(r.Entry, r.Txn, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}})
+		p := v.ahead.partOf(r.Entry, r.Txn, nil, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}})
 		if IsProvisional(r.Txn) && p.heard.yes && !p.heard.vouched { // this arc's own yes may yet be taken back
 			break
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"reflect"
+	"slices"
 	"sync"
 )
 
@@ -68,7 +69,10 @@ func describe(t reflect.Type) *layout {
 				l.fields = append(l.fields, describe(field.Type))
 			}
 		}
-		return l
+		if slices.ContainsFunc(l.fields, func(field *layout) bool { return field != flat }) {
+			return l
+		}
+		return flat
 	default:
 		return flat
 	}

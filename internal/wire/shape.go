@@ -48,13 +48,14 @@ type shape struct {
 
 // check walks one value, and returns what follows it.
 func (s *shape) check(data []byte, as *layout, depth int) (rest []byte, err error) {
-	switch msgp.NextType(data) {
-	case msgp.NilType:
-		return data[1:], nil
-	case msgp.MapType:
-		return nil, errors.New("message has a map, and records are arrays")
-	case msgp.ArrayType:
+	const longArray, longestArray = 0xdc, 0xdd
+	switch {
+	case len(data) > 0 && (data[0]-shortArray <= longestShortArray || data[0] == longArray || data[0] == longestArray):
 		rest, err = s.checkArray(data, as, depth)
+	case msgp.IsNil(data):
+		return data[1:], nil
+	case msgp.NextType(data) == msgp.MapType:
+		return nil, errors.New("message has a map, and records are arrays")
 	default:
 		if rest, err = msgp.Skip(data); as.copied {
 			s.bytes += len(data) - len(rest)
@@ -66,39 +67,57 @@ func (s *shape) check(data []byte, as *layout, depth int) (rest []byte, err erro
 	return rest, err
 }
 
-func (s *shape) checkArray(data []byte, as *layout, depth int) ([]byte, error) {
+func (s *shape) checkArray(data []byte, as *layout, depth int) (rest []byte, err error) {
 	if depth == 0 {
 		return nil, errShape
 	}
-	count, rest, err := msgp.ReadArrayHeaderBytes(data)
-	for i := uint32(0); err == nil && i < count; i++ {
-		if size, part := plainSize(rest), as.part(i); size > 0 && part == flat {
-			rest = rest[size:]
-		} else {
-			rest, err = s.check(rest, part, depth-1)
+	count, at := uint32(data[0]-shortArray), 1
+	if count > longestShortArray {
+		if count, rest, err = msgp.ReadArrayHeaderBytes(data); err != nil {
+			return nil, err
+		}
+		at = len(data) - len(rest)
+	}
+	for i := range count {
+		if at >= len(data) {
+			return nil, msgp.ErrShortBytes
+		}
+		switch first, part := data[at], as.part(i); {
+		case first == null || first == shortArray && part.ownBytes == 0:
+			at++
+		case part == flat && plainBytes[first] > 0:
+			at += int(plainBytes[first])
+		case part == flat && first == shortBytes && at+1 < len(data):
+			at += 2 + int(data[at+1])
+		default:
+			if rest, err = s.check(data[at:], part, depth-1); err != nil {
+				return nil, err
+			}
+			at = len(data) - len(rest)
 		}
 	}
-	if err != nil {
-		return nil, err
+	if at > len(data) {
+		return nil, msgp.ErrShortBytes
 	}
-	if count > smallArray && (len(data)-len(rest))/s.leastElementBytes < int(count) {
+	if count > smallArray && at/s.leastElementBytes < int(count) {
 		return nil, errShape
 	}
 	s.bytes += int(count) * as.elementBytes
-	return rest, nil
+	return data[at:], nil
 }
 
-// plainSize is the length of a whole value of the commonest types, and otherwise 0.
-func plainSize(data []byte) int {
-	const null, no, yes, firstNumber, lastNumber = 0xc0, 0xc2, 0xc3, 0xcc, 0xd3
-	switch {
-	case len(data) < 2:
-	case data[0] < 0x80 || data[0] == null || data[0] == no || data[0] == yes:
-		return 1
-	case data[0] == shortBytes && 2+int(data[1]) <= len(data):
-		return 2 + int(data[1])
-	case data[0] >= firstNumber && data[0] <= lastNumber && len(data) > 8:
-		return 1 + 1<<(data[0]&3)
+const null, shortArray, longestShortArray = 0xc0, 0x90, 15
+
+// plainBytes has the length of a number or a bool by its first byte, and 0 for any other value.
+var plainBytes = func() (lengths [256]uint8) {
+	const no, yes, firstNumber, lastNumber, firstNegative = 0xc2, 0xc3, 0xcc, 0xd3, 0xe0
+	for first := range lengths {
+		switch {
+		case first < 0x80 || first == no || first == yes || first >= firstNegative:
+			lengths[first] = 1
+		case first >= firstNumber && first <= lastNumber:
+			lengths[first] = 1 + 1<<(first&3)
+		}
 	}
-	return 0
-}
+	return lengths
+}()

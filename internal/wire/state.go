@@ -83,7 +83,8 @@ const headFieldCount = 15
 
 // MarshalMsg leaves out an empty Edited, Expires, TTL, Changed and Apart, which rules before 5 never set.
 func (h *Head) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*headFields)(h), h.Edited == 0, h.Expires == 0, h.TTL == 0, h.Changed == 0, h.Apart == 0)
+	all, err := (*headFields)(h).MarshalMsg(buf)
+	return trimOptional(all, len(buf), h.Edited == 0, h.Expires == 0, h.TTL == 0, h.Changed == 0, h.Apart == 0), err
 }
 
 // UnmarshalMsg reads a head with or without those.

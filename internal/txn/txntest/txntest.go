@@ -170,8 +170,11 @@ func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Quer
 		return a.certify(layer, effect)
 	}
 	require.Equal(a.T, effect, picked)
-	_, err := txn.Check(kv.NewLayer(a.State), a.At(), entries, txn.Bodies(entries))
+	digests, err := txn.AdmitBlock(a.Trust, a.Directory, a.Arc, entries, a.Time)
+	require.NoError(a.T, err)
+	checked, err := txn.Check(kv.NewLayer(a.State), a.At(), entries, digests)
 	require.NoError(a.T, err, "voters take what Fill picks")
+	require.Equal(a.T, effect, checked)
 	require.Equal(a.T, sortedChanges(layer), sortedChanges(filled))
 	return a.certify(layer, effect)
 }
