@@ -21,7 +21,11 @@ func (l *Log) Overgrown(b *wire.Block, parent *Block) bool {
 func (l *Log) RunFetched(hashed safety.Block, parent *Block, work *int) (b *Block, err error) {
 	b = l.Draft(hashed.Record(), parent)
 	b.Layer.Rebase(counted{l.StateAfter(parent), work})
-	err = l.run(b, &txn.Digests{Bodies: txn.Bodies(b.Entries)})
+	digests := txn.Digests{Bodies: hashed.Bodies()}
+	if digests.Bodies == nil {
+		digests.Bodies = txn.Bodies(b.Entries)
+	}
+	err = l.run(b, &digests)
 	b.Layer.Rebase(l.StateAfter(parent))
 	b.Seal(hashed)
 	return b, err

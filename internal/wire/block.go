@@ -26,6 +26,8 @@ type blockFields struct {
 	Salt uint64
 	// Slow and Fast are its Clocks, if it needs any.
 	Slow, Fast Time
+	// ByBodies says how it is hashed: see Digest. Rules before 8 never set it.
+	ByBodies bool
 }
 
 // Clocks is about what the slowest and the fastest clock of a super-majority read. Keys expire by them.
@@ -34,18 +36,18 @@ type Clocks struct{ Slow, Fast Time }
 // Clocks is zero unless the block counts a ttl or meets a key that expires.
 func (b *Block) Clocks() Clocks { return Clocks{b.Slow, b.Fast} }
 
-// MarshalMsg leaves out empty Reports, Salt and Clocks, so that a block stored before there were any keeps its hash.
+// MarshalMsg leaves out empty Reports, Salt, Clocks and ByBodies, so that a block stored before there were any keeps its hash.
 func (b *Block) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0, b.Salt == 0, b.Slow == 0, b.Fast == 0)
+	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0, b.Salt == 0, b.Slow == 0, b.Fast == 0, !b.ByBodies)
 }
 
 // UnmarshalMsg reads a block with or without them.
 func (b *Block) UnmarshalMsg(data []byte) ([]byte, error) {
-	b.Reports, b.Salt, b.Slow, b.Fast = nil, 0, 0, 0
-	return parseFields(data, (*blockFields)(b), blockFieldCount-4, blockFieldCount)
+	b.Reports, b.Salt, b.Slow, b.Fast, b.ByBodies = nil, 0, 0, 0, false
+	return parseFields(data, (*blockFields)(b), blockFieldCount-5, blockFieldCount)
 }
 
 // Msgsize bounds the encoded size.
 func (b *Block) Msgsize() int { return (*blockFields)(b).Msgsize() }
 
-const blockFieldCount = 11
+const blockFieldCount, fieldsBeforeEntries = 12, 4

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = b
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Round.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Round")
@@ -68,6 +68,7 @@ func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Fast")
 		return
 	}
+	o = msgp.AppendBool(o, z.ByBodies)
 	return
 }
 
@@ -219,6 +220,14 @@ func (z *blockFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByBodies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByBodies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -245,6 +254,6 @@ func (z *blockFields) Msgsize() (s int) {
 	for za0003 := range z.Reports {
 		s += z.Reports[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + z.Slow.Msgsize() + z.Fast.Msgsize()
+	s += msgp.Uint64Size + z.Slow.Msgsize() + z.Fast.Msgsize() + msgp.BoolSize
 	return
 }

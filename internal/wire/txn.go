@@ -248,7 +248,7 @@ func (t *Txn) Msgsize() int {
 }
 
 // Hash is the body hash, which names the attempt everywhere.
-func (t *Txn) Hash() Hash { return Sum("txn", t.Withholding()) }
+func (t *Txn) Hash() Hash { return Sum(txnLabel, t.Withholding()) }
 
 // Signed is transactions under one app signature. The signature covers Bodies, so that any
 // subset of a batch can travel, or be kept as an intent, without the rest.

@@ -146,9 +146,9 @@ func Parse(data []byte, into Record) error {
 
 // scratch is room to hash in without allocating.
 type scratch struct {
-	buf    []byte
-	bare   Result
-	digest Hash
+	buf, outline []byte
+	bare         Result
+	digest       Hash
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -163,15 +163,6 @@ func Sum(label string, r Record) Hash {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	return s.sum(label, r)
-}
-
-// SumAndBytes is Sum and Bytes, with one encoding.
-func SumAndBytes(label string, r Record) (Hash, []byte) {
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
-	sum := s.sum(label, r)
-	_, record, _ := msgp.ReadStringZC(s.buf) // it has just been written
-	return sum, bytes.Clone(record)
 }
 
 // Bytes encodes a bare record into no more memory than it needs. Msgsize may be half as much again.

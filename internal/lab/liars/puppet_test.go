@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -126,7 +127,7 @@ func (p *puppet) propose(parent *wire.Cert, edit func(*wire.Block)) wire.Vote {
 		Round: wire.Round{Term: p.term}, Height: parent.Vote.Height + 1, Parent: parent.Vote.Block, Time: wire.TimeOf(p.Now()),
 	}
 	edit(&block)
-	vote := wire.Vote{Cohort: p.cohort, Round: block.Round, Height: block.Height, Block: wire.Sum("block", &block)}
+	vote := wire.Vote{Cohort: p.cohort, Round: block.Round, Height: block.Height, Block: safety.HashBlock(&block).Hash()}
 	p.tell(p.voters[1:voters-faults], &wire.Proposal{Cohort: p.cohort, Block: block, Certified: parent, Term: proof})
 	return vote
 }

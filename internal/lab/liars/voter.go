@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func neverVote(_ *Liar, _ host.Addr, m wire.Message) wire.Message {
 // without running the parent. The peer makes the rest.
 func voteBlindly(l *Liar, from host.Sender, m wire.Message) bool {
 	if p, ok := m.(*wire.Proposal); ok && p.Block.Round.Step == 0 {
-		vote := &wire.Vote{Cohort: p.Cohort, Round: p.Block.Round, Height: p.Block.Height, Block: wire.Sum("block", &p.Block)}
+		vote := &wire.Vote{Cohort: p.Cohort, Round: p.Block.Round, Height: p.Block.Height, Block: safety.HashBlock(&p.Block).Hash()}
 		l.add(from.Addr, &wire.Ballot{Cohort: p.Cohort, Round: vote.Round, Signature: l.sign(lineage.PurposeVote, vote)})
 	}
 	return true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (p *puppet) openWith(timeouts *wire.TermProof, edits ...func(*wire.Block)) 
 		block := wire.Block{Round: wire.Round{Term: p.term}, Height: p.high.Vote.Height + 1, Parent: p.high.Vote.Block, Time: wire.TimeOf(p.Now())}
 		edit(&block)
 		p.tell(p.voters[1:], &wire.Proposal{Cohort: p.cohort, Block: block, Certified: p.high, Term: timeouts})
-		votes = append(votes, wire.Vote{Round: block.Round, Height: block.Height, Block: wire.Sum("block", &block)})
+		votes = append(votes, wire.Vote{Round: block.Round, Height: block.Height, Block: safety.HashBlock(&block).Hash()})
 		p.Run(100 * time.Millisecond)
 	}
 	return votes
@@ -87,7 +88,7 @@ func TestNothingIsWrittenBehindAnEndingThatIsStillInFlight(t *testing.T) {
 		require.True(t, w.RunUntil(2*time.Minute, func() bool { return ending != nil }))
 		last := &ending.Block
 		child = &wire.Proposal{Cohort: ending.Cohort, Certified: ending.Certified, Block: wire.Block{
-			Round: last.Round.Next(), Height: last.Height + 1, Parent: wire.Sum("block", last), Time: last.Time, Entries: entries,
+			Round: last.Round.Next(), Height: last.Height + 1, Parent: safety.HashBlock(last).Hash(), Time: last.Time, Entries: entries,
 		}}
 		liar.Process().Send(voter.Addr(), child)
 		w.Run(400 * time.Millisecond)
