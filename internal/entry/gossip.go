@@ -20,9 +20,11 @@ const (
 	partners = 3
 	// It asks one partner every askGap. In a new ring a post must pass many peers, so the first fillTurns take fillGap.
 	askGap    = 5 * time.Second
-	fillGap   = time.Second
-	fillTurns = 30
+	fillGap   = 500 * time.Millisecond
+	fillTurns = 60
 	pagePosts = 128
+	// All of an entry's partners may be hiding posts, so it draws another now and then. Neither is a multiple of partners.
+	swapTurns, fillSwapTurns = 64, 16
 	// A change waits for lagPerArc times the number of arcs.
 	lagPerArc = 250 * time.Millisecond
 	// maxMisses is how many questions a partner may leave unanswered.
@@ -57,7 +59,7 @@ func (g *gossip) now() wire.Time { return wire.TimeOf(g.Host.Now()) }
 func (g *gossip) start(config *Config) {
 	// Marks begin at the time, so that a restart's pass the last run's.
 	*g = gossip{Config: config, table: table{trust: config.Trust, mark: uint64(config.Host.Now().UnixMicro())}}
-	g.Host.After(fillGap+time.Duration(g.Host.Rand().Int64N(int64(askGap))), g.tick)
+	g.Host.After(2*fillGap+time.Duration(g.Host.Rand().Int64N(int64(partners*fillGap))), g.tick)
 }
 
 func (g *gossip) tick() {
@@ -74,7 +76,7 @@ func (g *gossip) tick() {
 	g.table.dropExpired(g.now())
 	g.post()
 	p := &g.partners[g.turn%partners]
-	if p.Addr == "" || p.misses >= maxMisses {
+	if p.Addr == "" || p.misses >= maxMisses || g.turn%swapTurns == 0 || g.filling() && g.turn%fillSwapTurns == 0 {
 		*p = partner{Hint: g.drawPartner()}
 	}
 	if p.Addr != "" && (p.misses == 0 || p.pages == 0) { // or its last turn is still going on
@@ -162,9 +164,8 @@ func (g *gossip) takePage(from wire.Key, m *wire.Posts) {
 	if i < 0 || m.Mark == 0 {
 		return
 	}
-	p, bytes := &g.partners[i], m.Msgsize()
-	forged := func(s *wire.SignedPost) bool { return s == nil || !g.table.take(wire.Own(s, bytes), g.now()) }
-	if p.pages++; max(len(m.Posts), len(m.Stamps)) > pagePosts || p.pages > maxPages || slices.ContainsFunc(m.Posts, forged) {
+	p := &g.partners[i]
+	if p.pages++; max(len(m.Posts), len(m.Stamps)) > pagePosts || p.pages > maxPages || !g.table.takeAll(m.Posts, m.Msgsize(), g.now()) {
 		*p = partner{}
 		return
 	}

@@ -2,12 +2,14 @@ package entry_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -75,9 +77,9 @@ func TestInALargeRingANewCoordinatorIsPostedLateAndShortcutsReachItMeanwhile(t *
 	former.Stop(time.Second)
 	r.Run(2 * time.Second)
 	former.Restart()
-	posts := 0
+	posts, since := 0, wire.TimeOf(former.Process().Now().Add(-2*time.Second))
 	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
-		if ask, is := m.(*wire.PostsAsk); is && ask.Own != nil && ask.Own.Post.Card.Key != former.ID() {
+		if ask, is := m.(*wire.PostsAsk); is && ask.Own != nil && ask.Own.Post.Made > since && ask.Own.Post.Card.Key != former.ID() {
 			posts++
 		}
 		return true
@@ -106,4 +108,28 @@ func TestInALargeRingANewCoordinatorIsPostedLateAndShortcutsReachItMeanwhile(t *
 	r.Filter(nil)
 	r.Run(2 * time.Minute)
 	require.Equal(t, r.Coordinator(to).ID(), directions(r, teller, to)[0].ID)
+}
+
+func TestAnEntryWhosePartnersAllHidePostsFindsOthers(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Settings: wire.DefaultSettings})
+	require.NoError(t, err)
+	entry := r.Peers[slices.IndexFunc(r.Peers, func(p *simring.Peer) bool { return p.Holding(0) == nil })]
+	var hiders []*simring.Peer
+	for _, p := range r.Peers {
+		p.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+			page, is := m.(*wire.Posts)
+			if !is || to.ID != entry.ID() || len(hiders) == 3 && !slices.Contains(hiders, p) {
+				return m
+			}
+			if !slices.Contains(hiders, p) {
+				hiders = append(hiders, p)
+			}
+			return &wire.Posts{Mark: page.Mark}
+		})
+	}
+	r.Run(20 * time.Second)
+	named := directions(r, entry, 0)
+	require.NotEmpty(t, named)
+	require.Equal(t, r.Coordinator(0).ID(), named[0].ID)
 }

@@ -70,6 +70,21 @@ func (t *table) lacks(s wire.Stamp) bool {
 	return !known || s.Made >= t.rows[i].Post.Made.Add(postGap)
 }
 
+func (t *table) claimOf(s *wire.SignedPost) identity.Claim {
+	return identity.Claim{Key: s.Post.Card.Key, Digest: t.trust.Digest(purposePost, &s.Post), Signature: s.Signature}
+}
+
+// takeAll reports false if any is forged. It checks their signatures together first, which takes half the time.
+func (t *table) takeAll(posts []*wire.SignedPost, messageBytes int, now wire.Time) (genuine bool) {
+	var claims []identity.Claim
+	for _, s := range posts {
+		if s != nil && t.lacks(wire.Stamp{Position: identity.Position(&s.Post.Card), Made: s.Post.Made}) {
+			claims = append(claims, t.claimOf(s), identity.CardClaim(t.trust.Ring, s.Post.Card))
+		}
+	}
+	return t.trust.Holds(claims...) && !slices.ContainsFunc(posts, func(s *wire.SignedPost) bool { return s == nil || !t.take(wire.Own(s, messageBytes), now) })
+}
+
 // take checks signatures last. It reports false for one that is forged.
 func (t *table) take(s *wire.SignedPost, now wire.Time) (genuine bool) {
 	if s == nil || !wellFormed(&s.Post, now) {
@@ -89,7 +104,7 @@ func (t *table) take(s *wire.SignedPost, now wire.Time) (genuine bool) {
 	if t.trust.CheckCard(&s.Post.Card) != nil {
 		return true // it may have been revoked since, or rest on a checkpoint that has not come
 	}
-	if !t.trust.Verify(identity.Claim{Key: s.Post.Card.Key, Digest: t.trust.Digest(purposePost, &s.Post), Signature: s.Signature}) {
+	if !t.trust.Holds(t.claimOf(s)) {
 		return false
 	}
 	if out >= 0 {
