@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// weighEvery spaces out readings of a child's memory, each of which walks its page tables.
-	weighEvery = 5 * time.Second
+	// Each reading of a child's memory walks its page tables. So they are a quarter of its age apart, within these bounds.
+	leastWeighGap, mostWeighGap = 5 * time.Second, 30 * time.Second
 	// lastWordsBytes is how much of a log a report of a crash quotes.
 	lastWordsBytes = 1500
 )
@@ -69,12 +69,13 @@ func (c *child) tell(message any) { _ = c.orders.Encode(message) }
 func (c *child) watch(heard func(*record.Sample)) {
 	var memory uint64
 	var weighed time.Time
+	born := time.Now()
 	for decoder := gob.NewDecoder(c.samples); ; {
 		sample := new(record.Sample)
 		if decoder.Decode(sample) != nil {
 			break
 		}
-		if time.Since(weighed) > weighEvery {
+		if time.Since(weighed) > min(max(time.Since(born)/4, leastWeighGap), mostWeighGap) {
 			memory, weighed = proc.Memory(c.Process.Pid), time.Now()
 		}
 		sample.MemoryBytes = memory
