@@ -4,4 +4,6 @@ package host
 type Connector interface {
 	// NeedsConnection reports whether packets have reached nobody, and no connection to a peer is open.
 	NeedsConnection(to Addr) bool
+	// UsesDoors reports whether it is a page. A browser holds each further dial back for twice as long as the last.
+	UsesDoors() bool
 }

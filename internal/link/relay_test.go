@@ -280,3 +280,20 @@ func TestAnAnswerThroughARelayCallsOffNoDial(t *testing.T) {
 	require.Equal(t, phone.ID(), hidden.from.ID)
 	require.Equal(t, phone.ID(), distant.from.ID)
 }
+
+func TestAReplyOnItsWayThroughARelayTakesAConnectionThatOpens(t *testing.T) {
+	w := sim.New(sim.Config{Seed: 1})
+	line := sim.Link{RTT: 80 * ms}
+	relay, far := peer(w, "relay:7400", line), peer(w, "far:7400", line)
+	page := add(w, wire.RoleApp, sim.HostConfig{Link: line, Page: true, BlocksUDP: true})
+	page.Process().Send(relay.Addr(), note(1))
+	relay.Process().Send(far.Addr(), note(1))
+	w.Run(time.Second)
+	far.via, far.thinks = host.Via([]host.Addr{{ID: relay.ID()}}, math.MaxInt), 100*ms
+	page.read(far, 300, 300)
+	page.Process().Send(far.Host.Addr(), note(1))
+	w.Run(150 * ms)
+	relay.PowerOff()
+	w.Run(time.Second)
+	require.Less(t, page.nth(1, 0)[0], 250*ms, "two round trips to open, and one for the reply")
+}

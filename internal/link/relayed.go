@@ -72,7 +72,7 @@ func (e *Endpoint) sendRelayed(to host.Addr, m *Message, now time.Duration) {
 		s.detour = &detour{hop: hop{relay: relays[turn], far: to.ID}, turn: turn, movedAt: now}
 	}
 	s.used, s.hint = now, to.Dial
-	if e.unanswered() && e.carrier.Connected(s.detour.hop.relay) {
+	if relay := s.detour.hop.relay; e.unanswered() && (relay.Dial == "" || e.carrier.Connected(relay)) {
 		m = new(*m)
 		m.Parity = false // on a connection it would wait behind the lost packet, and only fill the window
 	}
@@ -80,15 +80,27 @@ func (e *Endpoint) sendRelayed(to host.Addr, m *Message, now time.Duration) {
 	e.review(s, now)
 }
 
+// Overtake follows the opening of a client's connection. Replies that are still on their way to it through a relay take that too.
+func (e *Endpoint) Overtake(client host.Addr, run uint64) {
+	if s := e.routes[host.Addr{ID: client.ID, Link: run | clientBit, Dial: host.ViaRelays}]; s != nil {
+		for _, m := range s.outbox.pending() {
+			if m.Class == Urgent {
+				e.carrier.Divert(client, m.Message)
+			}
+		}
+	}
+}
+
 // emitRelayed gives every second try of a handshake to all the relays, since most may be dead. The tries between go to
-// one alone, or the fastest could take every answer and drop it.
+// one alone, or the fastest could take every answer and drop it. The first also goes to those with no address, which cost no dial.
 func (e *Endpoint) emitRelayed(s *session, p *Packet, class Class, bytes int) {
 	e.wrap(s.detour.hop, p, class, bytes)
-	if s.stage != Hello || s.flights.timeouts%2 == 0 {
+	tries := s.flights.timeouts
+	if s.stage != Hello || tries > 0 && tries%2 == 0 {
 		return
 	}
 	for _, relay := range host.Relays(s.hint) {
-		if relay.ID != s.detour.hop.relay.ID {
+		if relay.ID != s.detour.hop.relay.ID && (tries > 0 || relay.Dial == "") {
 			e.wrap(hop{relay: relay, far: s.peer.ID}, p, class, bytes)
 		}
 	}

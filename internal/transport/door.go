@@ -117,7 +117,7 @@ func (Doors) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupp
 // ListenPacket implements PacketNetwork, so that there is a link layer to reach peers behind relays with.
 func (Doors) ListenPacket(string) (PacketConn, error) { return noPackets{}, nil }
 
-// UsesDoors reports whether the loop is a page's, which can send no packet at all.
+// UsesDoors implements host.Connector.
 func (l *Loop) UsesDoors() bool {
 	_, ok := l.config.Network.(Doors)
 	return ok
