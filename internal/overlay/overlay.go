@@ -110,6 +110,10 @@ func New(cfg Config) *Overlay {
 	o.contacts.publish(read[wire.SavedOffer](cfg.Disk, offerKey))
 	o.store.load()
 	o.arrange()
+	// A full table stands for the joining addresses' answers. Many peers have the same few, and a whole ring may restart at once.
+	for i := range o.searcher.doors {
+		o.searcher.doors[i].answered = !t.span.whole()
+	}
 	o.prover.check(o.now())
 	// Peers that start together should not stay in step.
 	first := time.Duration(o.host.Rand().Int64N(int64(roundEvery)))
