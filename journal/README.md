@@ -140,7 +140,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Values apart](values-apart.md)
 - [Request ids are not data](packed-ids.md)
 - [A copy begins before its scan ends](copies-in-parts.md)
-| [A real arc of 4 GB](four-gigabytes.md) | 19 voters on separate hosts, through a storm |
+- [A real arc of 4 GB](four-gigabytes.md)
 
 ## The network
 
