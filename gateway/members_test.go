@@ -98,6 +98,15 @@ func TestMembersAndAccounts(t *testing.T) {
 	owner.expect(400, "POST", "/v1/accounts/till", `{"name": "eggs", "currency": "hours"}`)
 	body, _ = owner.expect(200, "POST", "/v1/accounts/till", `{"name": "eggs", "currency": "hours", "price": 2}`)
 	require.Contains(t, body, `{"group":".ringcohort/account/`)
+	var till struct{ Group string }
+	require.NoError(t, json.Unmarshal([]byte(body), &till))
+	owner.expect(200, "POST", "/v1/members/grant", fmt.Sprintf(`{"name": "ada", "group": %q, "right": "buy"}`, till.Group))
+	booking := `{"checks": [{"key": "{%[1]s}monday", "exists": false}],
+		"ops": [{"op": "put", "key": "{%[1]s}monday", "value": "ada"}, {"op": "pay", "currency": "hours", "to": %[1]q, "amount": %[2]d}]}`
+	ada.expect(412, "POST", "/v1/txn", fmt.Sprintf(booking, till.Group, 1))
+	ada.expect(200, "POST", "/v1/txn", fmt.Sprintf(booking, till.Group, 2))
+	body, _ = owner.expect(200, "GET", "/v1/statement?currency=hours&member=eggs", "")
+	require.Contains(t, body, `"opening":0,"closing":2`)
 	var spare struct{ File string }
 	body, _ = ada.expect(200, "POST", "/v1/passes/spare", `{}`)
 	require.NoError(t, json.Unmarshal([]byte(body), &spare))

@@ -3,6 +3,11 @@ import { $, button, parsed, row, telling } from "./common.js";
 
 const pageSize = 30;
 
+/** Shows the names of the last visit while the client starts. Their buttons come with it. */
+export function previewDirectory(kept) {
+  $("people").replaceChildren(...(kept?.keys ?? []).map(parsed).map(({ name, offers }) => row(name, offers)));
+}
+
 export function showDirectory(directory, self, offerToPay) {
   let [pages, latest] = [1, 0];
 
@@ -19,6 +24,7 @@ export function showDirectory(directory, self, offerToPay) {
     if (mine !== latest) return;
     $("people").replaceChildren(...keys.map(personRow));
     $("more").hidden = !page.next;
+    if (where.length === 0 && pages === 1) directory.keep(page).catch(() => undefined);
   }
 
   $("search").oninput = telling(() => ((pages = 1), update()));

@@ -1,6 +1,12 @@
 // Each item is a key, so members who change different items never clash.
 import { $, button, everyKey, parsed, tag, telling } from "./common.js";
 
+/** Shows the items of the last visit while the client starts. They cannot be changed until it has. */
+export function previewList(kept) {
+  const itemRow = ({ text, done }) => tag("li", {}, tag("label", {}, tag("input", { type: "checkbox", checked: done === true, disabled: true }), tag("span", {}, String(text ?? ""))));
+  $("items").replaceChildren(...(kept?.keys ?? []).map(parsed).map(itemRow));
+}
+
 export function showList(list) {
   $("add").onsubmit = telling(async (event) => {
     event.preventDefault();
@@ -21,7 +27,11 @@ export function showList(list) {
   }
 
   return {
-    update: async () => $("items").replaceChildren(...(await everyKey(list)).map(itemRow)),
+    async update() {
+      const keys = await everyKey(list);
+      $("items").replaceChildren(...keys.map(itemRow));
+      list.keep({ keys: keys.slice(0, 50) }).catch(() => undefined);
+    },
     name: ({ ops: [op] }) => `“${parsed(op).text ?? texts.get(op.key) ?? "An item"}”`,
   };
 }

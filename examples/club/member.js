@@ -1,9 +1,9 @@
 // A member's page. All that it shows but the balance comes from local copies, and all that it writes goes through their queues.
 import { showAccount } from "./account.js";
 import { $, button, purseOf, row, telling } from "./common.js";
-import { showDirectory } from "./directory.js";
-import { showList } from "./list.js";
-import { join, open } from "./ringcohort/browser.js";
+import { previewDirectory, showDirectory } from "./directory.js";
+import { previewList, showList } from "./list.js";
+import { join, keptPage, open } from "./ringcohort/browser.js";
 
 const views = ["list", "directory", "account"];
 
@@ -52,16 +52,27 @@ async function keepOffline() {
   await (await caches.open("club")).addAll([...files].map((file) => new Request(file, { cache: "no-cache", headers: { "Club-Refresh": "1" } })));
 }
 
+/** Starting the client holds the page up for a moment, so what was kept is painted first. */
+async function preview(pass) {
+  const [list, directory] = await Promise.all(["list", "directory"].map((group) => keptPage(pass, group)));
+  if (!list || !directory) return;
+  previewList(list);
+  previewDirectory(directory);
+  document.querySelector("main").inert = true;
+  showView();
+}
+
 async function start() {
   const pass = await passOfMember();
   if (!pass) return void ([$("status").hidden, $("welcome").hidden] = [true, false]);
+  await preview(pass);
   const db = await open(pass);
   const address = await db.address();
   const copies = await Promise.all(["list", "directory", purseOf(address)].map((group) => db.local(group)));
   const [list, directory, purse] = copies;
   const account = showAccount(db, address, purse, directory);
   const shown = [showList(list), showDirectory(directory, address, account.offerToPay), account];
-  document.querySelector("nav").hidden = false;
+  document.querySelector("nav").hidden = document.querySelector("main").inert = false;
   showView();
 
   const sync = () => document.hidden || copies.forEach((copy) => copy.sync().catch(() => undefined)); // the status tells of a failure

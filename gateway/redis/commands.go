@@ -16,7 +16,7 @@ type command struct {
 	open        bool // allowed before AUTH
 
 	control func(context.Context, *session, []string) any // runs at once, even inside MULTI
-	walks   func(context.Context, *session, []string) any // goes through many arcs, with a timeout for each step
+	walks   func(context.Context, *session, []string) any // is no part of a draft, and sets its own timeouts
 	local   func(*session, []string) any                  // touches no key
 	run     func(*draft, []string) any
 
@@ -60,6 +60,7 @@ var commands = map[string]command{
 	"keys":     {least: 1, most: 1, walks: keysMatching},
 	"flushdb":  {most: 1, writes: true, walks: flush},
 	"flushall": {most: 1, writes: true, walks: flush},
+	"txn":      {least: 1, most: 1, writes: true, walks: transact},
 
 	"time":   {keys: all, brief: true, run: timeNow},
 	"getdel": {least: 1, most: 1, keys: first, writes: true, run: getdel},

@@ -3,8 +3,9 @@ import { Client, type OpenOptions } from "./client.js";
 import { failure } from "./errors.js";
 import { storedFiles } from "./files.js";
 import { fieldsOf } from "./json.js";
+import { Kept } from "./kept.js";
 import type { Platform } from "./runtime.js";
-import type { CallOptions } from "./types.js";
+import type { CallOptions, LocalOptions, LocalPage } from "./types.js";
 
 export * from "./index.js";
 
@@ -24,6 +25,11 @@ export async function open(deviceFile: string, options: BrowserOptions = {}): Pr
 export async function join(invitation: string, given: CallOptions & Pick<BrowserOptions, "wasm"> = {}): Promise<string> {
   const { wasm, ...options } = fieldsOf(given);
   return Client.join(await platform(wasm, true), invitation, options);
+}
+
+/** Gives the page that a group's local copy was last told to `keep`. It does not wait for a client to start, so show it until one has. */
+export function keptPage(deviceFile: string, group: string, options: LocalOptions = {}): Promise<LocalPage | undefined> {
+  return new Kept(inIndexedDB, deviceFile, group, options).read();
 }
 
 async function platform(wasm: string | URL | undefined, remembers: boolean): Promise<Platform> {

@@ -1,6 +1,7 @@
 import type { Way } from "./doors.js";
 import { DeviceFileError, failure, RingcohortError, unsent } from "./errors.js";
 import { fieldsOf } from "./json.js";
+import { Kept } from "./kept.js";
 import { Local, txnOf } from "./local.js";
 import { Runtime, type Platform } from "./runtime.js";
 import type * as T from "./types.js";
@@ -24,11 +25,13 @@ function part(options: object, ofCall: boolean): object {
 export class Client {
   readonly #runtime: Runtime;
   readonly #timeoutMs: number | undefined;
+  readonly #kept: (group: string, options: T.LocalOptions) => Kept;
   readonly #underWay = new Set<Promise<unknown>>();
   #closing: Promise<void> | undefined;
 
-  private constructor(runtime: Runtime, timeoutMs: number | undefined) {
+  private constructor(runtime: Runtime, timeoutMs: number | undefined, { store }: Platform, deviceFile = "") {
     this.#runtime = runtime;
+    this.#kept = (group, options) => new Kept(store, deviceFile, group, options);
     this.#timeoutMs = timeoutMs;
   }
 
@@ -36,12 +39,12 @@ export class Client {
   static async on(platform: Platform, deviceFile: string, { timeoutMs, remember }: OpenOptions): Promise<Client> {
     if (typeof deviceFile !== "string") throw new DeviceFileError({ code: "invalid", detail: "invalid: give the text of a device's file" });
     if (remember !== undefined && remember !== false && typeof remember !== "string") throw failure("invalid", "remember is a file's name, or false");
-    return new Client(await Runtime.start(platform, deviceFile, remember === false ? "" : remember), timeoutMs);
+    return new Client(await Runtime.start(platform, deviceFile, remember === false ? "" : remember), timeoutMs, platform, deviceFile);
   }
 
   /** Use `join`, which knows the platform. */
   static async join(platform: Platform, invitation: string, options: T.CallOptions): Promise<string> {
-    const guest = new Client(await Runtime.start(platform, undefined, ""), undefined);
+    const guest = new Client(await Runtime.start(platform, undefined, ""), undefined, platform);
     return guest.#call<string>("join", { ...fieldsOf(options), invitation }).finally(() => guest.#runtime.end(failure("unavailable", "the client is closed")));
   }
 
@@ -140,12 +143,13 @@ export class Client {
   /** Opens this device's copy of a group, or begins one. It needs no signal. A page keeps it in IndexedDB, and Node in `dir`. */
   async local(group: string, options: T.LocalOptions = {}): Promise<Local> {
     const copy = await this.#call<number>("local", { ...fieldsOf(options), group });
-    return new Local({ call: (name, given) => this.#call(name, given), follow: (name, given) => this.#follow(name, given) }, copy);
+    return new Local({ call: (name, given) => this.#call(name, given), follow: (name, given) => this.#follow(name, given) }, copy, this.#kept(group, options));
   }
 
-  /** Removes a group's copy, with any writes that wait. Close it first, or it fills again. */
-  eraseLocal(group: string, options: T.LocalOptions = {}): Promise<void> {
-    return this.#call("eraseLocal", { ...fieldsOf(options), group });
+  /** Removes a group's copy, with any writes that wait and its kept page. Close it first, or it fills again. */
+  async eraseLocal(group: string, options: T.LocalOptions = {}): Promise<void> {
+    await this.#call("eraseLocal", { ...fieldsOf(options), group });
+    await this.#kept(group, options).erase();
   }
 
   /** Reads the room that a group takes, or the whole app. */

@@ -1,4 +1,5 @@
 import { fieldsOf } from "./json.js";
+import type { Kept } from "./kept.js";
 import type * as T from "./types.js";
 
 /** The client's ways to call the Go client. */
@@ -18,11 +19,13 @@ export function txnOf(op: T.Op & { key?: string }, options: object): T.Txn {
 export class Local {
   readonly #calls: Calls;
   readonly #copy: number;
+  readonly #kept: Kept;
 
   /** Use `Client.local`. */
-  constructor(calls: Calls, copy: number) {
+  constructor(calls: Calls, copy: number, kept: Kept) {
     this.#calls = calls;
     this.#copy = copy;
+    this.#kept = kept;
   }
 
   /** Reads a key as the queued writes would leave it. An absent one has `found: false`. */
@@ -33,6 +36,11 @@ export class Local {
   /** Reads a page of keys in order, with their values. */
   find(query: T.Query = {}): Promise<T.LocalPage> {
     return this.#call("find", { with: query });
+  }
+
+  /** Keeps one page that `find` gave, for `keptPage` to show at the next visit. */
+  keep(page: T.LocalPage): Promise<void> {
+    return this.#kept.write(page);
   }
 
   /**

@@ -2,10 +2,11 @@ import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
 import { Client, type OpenOptions } from "./client.js";
+import { Kept } from "./kept.js";
 import { NodeSocket } from "./node-socket.js";
 import { inFiles } from "./node-store.js";
 import type { Platform } from "./runtime.js";
-import type { CallOptions } from "./types.js";
+import type { CallOptions, LocalOptions, LocalPage } from "./types.js";
 
 export * from "./index.js";
 
@@ -19,6 +20,11 @@ export async function open(deviceFile: string, options: OpenOptions = {}): Promi
 /** Uses an invitation up, and gives the text of the member's file, for `open`. It cannot be had again, so store it at once. */
 export async function join(invitation: string, options: CallOptions = {}): Promise<string> {
   return Client.join(await platform(), invitation, options);
+}
+
+/** Gives the page that a group's local copy was last told to `keep`. It does not wait for a client to start, so show it until one has. */
+export function keptPage(deviceFile: string, group: string, options: LocalOptions = {}): Promise<LocalPage | undefined> {
+  return new Kept(inFiles, deviceFile, group, options).read();
 }
 
 async function platform(): Promise<Platform> {

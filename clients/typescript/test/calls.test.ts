@@ -4,7 +4,7 @@ import * as library from "ringcohort";
 import { beginningAt, forbid, startBrowser, startRing } from "./harness.js";
 import * as uses from "./uses.js";
 
-const names = ["everyCall", "mistakesChangeNothing", "watches", "groups", "aLocalCopy", "members", "aRetryLoopLetsTimersRun", "aDoorAndACoordinatorDie"] as const;
+const names = ["everyCall", "mistakesChangeNothing", "watches", "groups", "aLocalCopy", "members", "officersAndTills", "aRetryLoopLetsTimersRun", "aDoorAndACoordinatorDie"] as const;
 
 async function ringFor(t: TestContext, way: library.Way) {
   const ring = await startRing(t);

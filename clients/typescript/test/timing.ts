@@ -41,11 +41,16 @@ export async function time(entry: string, device: string): Promise<Timings> {
 export async function timeLocal(entry: string, device: string, phase: string, group: string, dir: string): Promise<Timings> {
   const took: Timings = {};
   const [timed, tag] = [timer(took), `{${group}}`];
+  if (phase !== "fill") {
+    const kept = await timed("the kept page of 20, from the script's start", async () => ((await import(entry)) as typeof Library).keptPage(device, group, { dir }));
+    if (kept?.keys.length !== 20) throw new Error("no page was kept");
+  }
   const db = await timed(phase === "fill" ? "start the client, first visit" : "start the client", async () => ((await import(entry)) as typeof Library).open(device, { timeoutMs: 60_000, remember: false }));
   if (phase === "fill") {
     const copy = await db.local(group, { dir });
     await timed("fill", () => copy.sync());
     await timed("first search ever", () => copy.find({ where: [{ field: "name", contains: "q" }] }));
+    await timed("keep a page of 20", async () => copy.keep(await copy.find({ limit: 20 })));
     await new Promise((rest) => setTimeout(rest, 1500));
     return db.close().then(() => took);
   }

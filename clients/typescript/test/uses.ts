@@ -177,7 +177,7 @@ export const aRetryLoopLetsTimersRun: Use = async ({ open }, { device }) => {
   await db.close();
 };
 
-export const aLocalCopy: Use = async ({ open }, { device, dir }) => {
+export const aLocalCopy: Use = async ({ open, keptPage }, { device, dir }) => {
   const [db, other] = [await open(device, patient), await open(device, patient)];
   const keys = (page: Library.LocalPage) => page.keys.map((entry) => entry.key);
   await db.put("{tools}saw", JSON.stringify({ name: "Bow saw", tags: ["wood", "garden"] }));
@@ -217,11 +217,19 @@ export const aLocalCopy: Use = async ({ open }, { device, dir }) => {
 
   const again = await db.local("tools", { dir });
   same((await again.find()).keys.length, 4);
+  same(await keptPage(device, "tools", { dir }), undefined);
+  const first = await again.find({ prefix: "{tools}lo" });
+  await Promise.all([again.keep(page), again.keep(page)]);
+  await again.keep(first);
+  const kept = await keptPage(device, "tools", { dir });
+  same([kept, kept?.keys[0]?.number, kept?.asOf instanceof Date], [first, 4n, true]);
+  same([await keptPage(device, "other", { dir }), await keptPage(`${device} `, "tools", { dir })], [undefined, undefined]);
+  await fails(again.keep(again.find() as never), "invalid");
   await again.put("{tools}axe", "", { ifVersion: "1" });
   await again.close();
   await db.eraseLocal("tools", { dir });
   const { waiting, clashes } = await (await db.local("tools", { dir })).status();
-  same([waiting, clashes], [0, []]);
+  same([waiting, clashes, await keptPage(device, "tools", { dir })], [0, [], undefined]);
   await db.close();
 };
 
@@ -264,4 +272,33 @@ export const members: Use = async ({ open, join }, given) => {
   await fails(owner.invite("ada"), "invalid");
   same((await owner.invite("ada", { returning: true })).address, address);
   await Promise.all([ada.close(), owner.close()]);
+};
+
+export const officersAndTills: Use = async ({ open, join }, given) => {
+  const owner = await open(given.owner, patient);
+  const enter = async ({ invitation }: Library.Invitation) => open(await join(invitation, { timeoutMs: 60_000 }), patient);
+  const [invited, till] = [await owner.invite("olga"), await owner.openTill("eggs", "pence", 2)];
+  await owner.grant("olga", "ringcohort:officers", "write");
+  await owner.add(`{${till}}stock`, 12);
+  await owner.reserve("buyer", 1, { grants: [{ group: till, right: "buy" }], accounts: [{ currency: "pence", creditLimit: 100 }] });
+  const officer = await enter(invited);
+  const phone = await enter(await officer.admit("buyer", "Cy"));
+  const tablet = await open(await phone.spare(), patient);
+  await tablet.takeOver();
+  await fails(phone.balance("pence"), "denied");
+  await fails(officer.pay(till, 1, "pence", { from: await tablet.address() }), "denied");
+
+  const buy = (take: Library.Op, amount: number) => tablet.transact({ ops: [take, { op: "pay", to: till, amount, currency: "pence" }], receipt: true });
+  const eggs = (count: number) => ({ op: "add", key: `{${till}}stock`, amount: -count, min: 0 }) as const;
+  same((await buy(eggs(7), 14)).receipt?.includes("receipt_format"), true);
+  await fails(buy(eggs(6), 12), "check_failed");
+  await fails(buy(eggs(5), 9), "check_failed");
+  await buy({ op: "put", key: `{${till}}monday`, value: "Cy" }, 2);
+  const [hers, its] = [await tablet.statement("pence"), await owner.statement("pence", { member: "eggs" })];
+  same([hers.closing, its.closing, (await tablet.get(`{${till}}stock`)).number], [-16n, 16n, 5n]);
+  same(hers.entries.map(({ transaction, time }) => [transaction, time]), its.entries.map(({ transaction, time }) => [transaction, time]));
+
+  await officer.suspend(await tablet.address());
+  await fails(buy(eggs(1), 2), "denied");
+  await Promise.all([owner, officer, phone, tablet].map((db) => db.close()));
 };
