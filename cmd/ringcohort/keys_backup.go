@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -181,7 +182,11 @@ type importCommand struct {
 	Unreadable bool `help:"With --replace, also delete keys that the app file cannot read."`
 }
 
+// importGCPercent trades some megabytes for CPU, since an import keeps little and drops much. See journal/backups-at-size.md.
+const importGCPercent = 250
+
 func (c *importCommand) Run(ctx context.Context) error {
+	debug.SetGCPercent(importGCPercent)
 	return c.withRecords(func(client *ringcohort.Client) error {
 		// A read of a terminal or a pipe heeds no interrupt, so it goes through one of our own.
 		file, input := io.Pipe()

@@ -11,6 +11,19 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
+var errHasKeys = errors.New("the app has keys")
+
+// appIsEmpty costs one page of each arc at most. An import into such an app need not read all that it wrote to find the others.
+func (m Import) appIsEmpty(ctx context.Context) bool {
+	found, err := scan(ctx, present{m.Client}, noGaps, nil, func(entries []ringcohort.Entry) error {
+		if len(entries) > 0 {
+			return errHasKeys
+		}
+		return nil
+	})
+	return err == nil && len(found.unreadable) == 0
+}
+
 // findOthers scans the app for what the file lacks. A key of the file that is not listed may have its name under a lost
 // secret, which only a write replaces. So it gets one that changes nothing else.
 func (m Import) findOthers(ctx context.Context, report *Imported) error {

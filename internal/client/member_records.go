@@ -79,7 +79,7 @@ func BlindedRecord(blinded string) (txn.RecordKind, wire.ShortID) {
 
 // ParseAddress reads a member's address: 16 hexadecimal digits.
 func ParseAddress(text string) (address wire.ShortID, ok bool) {
-	if address.UnmarshalText([]byte(text)) != nil {
+	if text == "" || address.UnmarshalText([]byte(text)) != nil {
 		return 0, false
 	}
 	return address, address != 0

@@ -48,13 +48,24 @@ func (s *Store) options() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ValueSeparationPolicy = s.files.blobs.policy
-	// A span of their own gives blocks their own blob files, which then die whole.
-	blocks := pebble.KeyRange{Start: firstKey, End: kv.Agreement.End}
-	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, blocks, pebble.SpanPolicy{DisableValueSeparationBySuffix: true})
+	options.Experimental.SpanPolicyFunc = s.spanOf
 	// The usual scheduler wakes ten times a second to see whether more compactions are allowed.
 	// The number here is fixed at one, so the same scheduler without its ticker misses nothing.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return options
+}
+
+// spanOf says where a table must end. A span of their own gives blocks their own blob files, which then die whole.
+func (s *Store) spanOf(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if bytes.Compare(start, kv.Agreement.End) < 0 {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, kv.Agreement.End, nil
+	}
+	for _, bound := range s.config.Bounds {
+		if bytes.Compare(start, bound) < 0 {
+			return pebble.SpanPolicy{}, bound, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 func (s *Store) flushBytes() uint64 { return min(s.config.MemoryBytes/5, 64<<20) }

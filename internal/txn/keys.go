@@ -44,6 +44,9 @@ var spaces = []space{spaceTombstone, spaceChange, spaceErasures, spaceRead, spac
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}
 
+// RisingBounds set apart the spaces that an import or a copy fills in order. See journal/backups-at-size.md.
+var RisingBounds = [][]byte{{'d', byte(spaceHead)}, {'d', byte(spaceHead + 1)}, {'d', byte(spaceIndex + 1)}}
+
 const (
 	prefixBytes = 2 + 8
 	idBytes     = len(wire.ID{})

@@ -22,6 +22,7 @@ test("a club's members share a list, search and pay, with a signal or without", 
     context.setDefaultTimeout(60_000);
     context.on("weberror", (error) => uncaught.push(error.error()));
     await context.addInitScript(`if (origin !== "null" && localStorage.noSignal) { ${forbid("WebSocket")}; ${forbid("WebTransport")} }`);
+    await context.addInitScript(`if (origin !== "null" && localStorage.neverStarts) WebAssembly.instantiate = () => new Promise(() => {})`);
     const page = await context.newPage();
     page.on("dialog", (dialog) => void dialog.accept());
     await page.goto(url);
@@ -82,6 +83,13 @@ test("a club's members share a list, search and pay, with a signal or without", 
   await look(ada, "directory");
 
   while (!(await ada.evaluate(async () => (await navigator.serviceWorker.ready, !!(await caches.match("./"))))));
+  const kept = `import("./ringcohort/browser.js").then(async ({ keptPage }) => (await keptPage(localStorage.pass, "directory"))?.keys.length === 3 && !!(await keptPage(localStorage.pass, "list")))`;
+  while (!(await ada.evaluate(kept)));
+  await ada.evaluate(() => localStorage.setItem("neverStarts", "1"));
+  await ada.reload();
+  await rowOf(ada, "Zoë").waitFor();
+  await look(ada, "directory before the client starts");
+  await ada.evaluate(() => localStorage.removeItem("neverStarts"));
   await signal(ada, false);
   await ada.getByRole("link", { name: "List" }).tap();
   await rowOf(ada, "Milk").getByRole("checkbox").tap();
