@@ -51,7 +51,7 @@ Peers and clients shared two cores of a machine whose load was over 200, at a lo
 | 1,000 puts, until all are saved | 2,200; 2,000 | 1,800; 2,100 | 12,500; 12,800 | 13,200; 14,500 | 19,600 |
 | Fill an empty copy | 410; 5,700 | 430; 5,700 | 950; 10,500 | 700; 9,200 | 9,400 |
 
-**The goal of 0.3 s for a reopened page is missed: it takes 0.54 s from the script's start.** The copy takes 0.15 s, and starting the WebAssembly the rest. In a quieter run that was 45 ms of imports, 115 to compile 16 MB and 100 to run Go's start-up, so no change to the copy can meet the goal.
+**A reopened copy gives its first page 0.54 s from the script's start, where the goal was 0.3.** [A kept page](#a-kept-page) meets it. The copy takes 0.15 s, and starting the WebAssembly the rest. In a quieter run that was 45 ms of imports, 115 to compile 16 MB and 100 to run Go's start-up, so no change to the copy can meet the goal.
 Turning the collector off saved about 30 ms, and was not kept. **The goal of 0.1 s for a search is met, but for a field's first on a device.**
 
 | Change | Before | After |
@@ -66,6 +66,17 @@ The figures before are single runs.
 
 **What is left.** Filling takes 50 pages one after another, and could list several ranges at once; on a phone's line the bytes would still take as long. A put in a page is two IndexedDB transactions and a sync.
 A snapshot holds the tab up: one put among 1,000 waited 0.7 s. Each change that a watch brings costs one more small read, since only a read that the copy began can date it.
+
+## A kept page
+
+| Way to show something before the WebAssembly runs | Verdict |
+|---|---|
+| Read the copy in TypeScript | On paper: its keys, log and queue would be written twice |
+| Keep each first page unasked | On paper: an app that pages by 1,000 would write a megabyte at each change |
+| **The app keeps one page for each group,** which WebCrypto seals under a key drawn from the device's file | Built: `kept.ts`, with no change to the WebAssembly |
+
+With 50,000 keys, the same command in Chromium gave the kept page 96 ms from the script's start, and 107 at worst of three. The live page came at about 450. That was on four cores of a busy machine.
+It is only a picture: it is as old as its last `keep`, and nothing can be searched or changed until the client has started. `examples/club` shows it so, and its test holds the WebAssembly back to check that.
 
 ## The download
 
