@@ -100,7 +100,7 @@ func costsOf(hot *arc, before map[*holder]sim.Traffic, rate float64) string {
 	}
 	line += fmt.Sprintf("; the coordinator sends %.1f of %.0f Mbit/s in %.0f packets, the next %.0f%%", mbit(leader), leader.mbit, packets(leader), 100*fullest)
 	for _, name := range slices.Sorted(maps.Keys(byKind)) {
-		if all := float64(byKind[name]) / seconds / 1000; *verbose && all >= 0.3 {
+		if all := float64(byKind[name]) / seconds / 1000; *verbose && all >= 5 {
 			line += fmt.Sprintf("\n\t%-14s %6.0f kB/s, of which the coordinator's %6.0f in %5.0f messages", name, all,
 				float64(leader.byKind[name])/seconds/1000, float64(leader.messages[name])/seconds)
 		}
