@@ -143,12 +143,11 @@ func (r *run) awaitsLife(a *attempt, last target) bool {
 		return false
 	}
 	if r.lifeCheck == nil {
-		check := r.survey(r.ping(), []ring.Position{last.at}, func() {
+		// The coordinator is believed, as it is when it puts a vote off. A certificate for each transfer took half of its uplink.
+		r.startSurvey(&survey{entry: r.ping(), trusting: true}, []ring.Position{last.at}, func() {
 			r.health.working[last.arc] = r.host.Elapsed()
 			a.advance()
-		})
-		check.refused = nil
-		check.settleFor(since)
+		}).settleFor(since)
 	}
 	return true
 }

@@ -83,12 +83,12 @@ func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 		for e != nil && (e.route == nil || !e.route.cohort.Arc.Contains(request.At)) {
 			e = e.twin // the same vote goes to each of its arcs
 		}
-		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || e.entry.ShowsVotes() || e.Insists {
+		if e == nil || e.kind != kindSubmit || e.Insists || e.route.seatOf(from)&e.asked == 0 {
 			continue
 		}
-		if e.route.seatOf(from)&e.asked != 0 {
+		if isVote := e.entry.Step == wire.StepVote; isVote && !e.entry.ShowsVotes() || !isVote && e.settlesFor() != 0 {
 			delivery := e.route.delivery(e.cohort)
-			delivery.Postponed = request
+			delivery.Postponed, delivery.Shown = request, !isVote
 			e.finish(delivery)
 		}
 	}

@@ -157,3 +157,43 @@ func TestCoordinatorsSayNothingOfATransferThatNeitherWaitsFor(t *testing.T) {
 		require.Equal(t, wanted, told, reads)
 	}
 }
+
+func TestABusyArcShowsLifeWithNoCertificateToAClientThatIsAboutToGiveItsWord(t *testing.T) {
+	t.Parallel()
+	w, a, b := acquainted(t)
+	other, seen := w.NewApp("shop"), map[string]int{}
+	pay := func() {
+		for range 100 {
+			other.Go(addToBoth("quiet", b))
+			w.Run(20 * time.Millisecond)
+		}
+		call := w.app.Go(addToBoth(a, b))
+		for !call.Done {
+			other.Go(client.Txn{Ops: []client.Op{{Kind: client.OpAdd, Key: b}}})
+			w.Run(20 * time.Millisecond)
+		}
+		require.NoError(t, call.Err)
+	}
+	pay()
+	pay()
+	w.app.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && submit.Entries[0].Step == wire.StepProbe {
+			seen["probes"]++
+		}
+		return m
+	})
+	w.pass = func(_, to *sim.Host, m wire.Message) bool {
+		if _, ok := m.(*wire.Life); ok && to == w.app.Host {
+			seen["certificates"]++
+		} else if _, ok := m.(*wire.AskLast); ok && to == w.app.Host {
+			seen["words"]++
+		}
+		return true
+	}
+	for seen["probes"] == 0 && seen["words"] < 5 {
+		pay()
+	}
+	require.Equal(t, 1, seen["probes"])
+	require.Zero(t, seen["certificates"])
+	require.Positive(t, seen["words"])
+}

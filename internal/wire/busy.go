@@ -22,7 +22,8 @@ type Postponed struct {
 }
 
 // AskLast is a coordinator's unproved word that it has dropped some votes, and wants them again
-// with the other arcs' yeses. It takes them without if their sender insists.
+// with the other arcs' yeses. It takes them without if their sender insists. It answers a probe
+// that does not insist in the same way, where it could have shown Life, which is twenty times as long.
 type AskLast struct {
 	Requests []Postponed
 }
