@@ -117,6 +117,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 		}
 		f.begun = true
 	}
+	now := f.host.Elapsed()
 	for i := range results {
 		result := &results[i]
 		body := result.Ticket.Body
@@ -125,7 +126,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 			f.tidyAlarm.Within(lookEvery)
 		}
 		if f.reaper.expect(txn.SoonestExpiry(result)); txn.ServesRequest(result) {
-			f.reaper.busyUntil = f.host.Elapsed() + grace
+			f.reaper.busyUntil = now + grace
 		}
 		if result.Verdict == wire.VerdictFull || result.Verdict.Yes() && txn.HoldValues(result.Ops) {
 			f.keepTicking()
@@ -135,20 +136,19 @@ func (f *Finisher) Committed(results []wire.Result) {
 		}
 		if result.Ticket.Step == wire.StepResolve && result.Verdict == wire.VerdictDone || txn.TakenBack(result) {
 			if seen, ok := f.young[body]; ok {
-				f.measure(f.host.Elapsed() - seen)
+				f.measure(now-seen, now)
 				delete(f.young, body)
 			} else if i := slices.IndexFunc(f.jobs, func(j *job) bool { return j.body == body }); i >= 0 && f.jobs[i].resolution == nil {
 				f.jobs[i].end()
 			}
-		} else if _, known := f.young[body]; txn.HoldsIntent(result) && !known {
-			f.notice(body)
+		} else if txn.HoldsIntent(result) {
+			f.notice(body, now)
 		}
 	}
 }
 
 // measure gives a rare sample more weight, or a quiet arc would remember its last burst for minutes.
-func (f *Finisher) measure(took time.Duration) {
-	now := f.host.Elapsed()
+func (f *Finisher) measure(took, now time.Duration) {
 	weight := min(max(float64(now-f.measured)/float64(usualLife), 1.0/32), 1)
 	f.usual, f.measured = f.usual+time.Duration(weight*float64(took-f.usual)), now
 }
@@ -164,12 +164,15 @@ func (f *Finisher) wait() time.Duration {
 	return min(max(grace, 3*f.usual), maxGrace)
 }
 
-func (f *Finisher) notice(body wire.Hash) {
+func (f *Finisher) notice(body wire.Hash, now time.Duration) {
+	if _, known := f.young[body]; known {
+		return
+	}
 	if len(f.byAge) == maxYoung {
 		f.lookAgain(max(grace, f.delay))
 		return
 	}
-	now, wait := f.host.Elapsed(), f.wait()
+	wait := f.wait()
 	f.young[body] = now
 	f.byAge = append(f.byAge, sighting{body, now + wait})
 	f.alarm.Within(wait)

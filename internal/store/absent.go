@@ -32,7 +32,7 @@ type filter struct {
 
 func (f *filter) bitsOf(key []byte) (*atomic.Uint64, uint64) {
 	h := maphash.Bytes(f.seed, key)
-	return &f.words[(h>>18)%uint64(len(f.words))], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63)
+	return &f.words[(h>>32)*uint64(len(f.words))>>32], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
 func (f *filter) add(key []byte) {

@@ -171,7 +171,7 @@ func (s *Store) settleNow() {
 // commit gives Pebble a batch, after which it has the writes up to a number.
 func (s *Store) commit(number uint64, changes []kv.Change, cleared []kv.Range) {
 	const fixedBytes, lengthBytes = 128, 11
-	d, batch := &s.settled, s.db.NewBatchWithSize(fixedBytes+bytesOf(changes, lengthBytes))
+	d, batch := &s.settled, s.db.NewBatchWithSize(fixedBytes+bytesOf(changes, lengthBytes), pebble.WithMaxRetainedSizeBytes(s.StagedBytes()))
 	for _, within := range cleared {
 		s.check(batch.DeleteRange(within.Start, within.End, nil))
 	}

@@ -130,7 +130,7 @@ func (w *witness) close() error {
 const sweptAfter = 24 * time.Hour
 
 // sweptAtOnce keeps a start quick on a machine that has run thousands of stores.
-const sweptAtOnce = 64
+const sweptAtOnce, listedAtOnce = 64, 4096
 
 // sweepWitnesses deletes some of those whose stores are gone, from a random place in the directory.
 func sweepWitnesses(place string) {
@@ -139,7 +139,7 @@ func sweepWitnesses(place string) {
 		return
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
+	names, _ := dir.Readdirnames(listedAtOnce)
 	first := mathrand.IntN(len(names) + 1)
 	for i := range min(len(names), sweptAtOnce) {
 		path := filepath.Join(place, names[(first+i)%len(names)])
