@@ -19,7 +19,10 @@ func (l *Layer) Rebase(below Reader) { l.below = below }
 func (l *Layer) Expect(count int) { l.own.reserve(count) }
 
 // Set keeps value, which the caller must not change afterwards.
-func (l *Layer) Set(key, value []byte) { l.own.set(key, hashOf(key), value) }
+func (l *Layer) Set(key, value []byte) { l.own.set(key, note{hash: hashOf(key)}, value) }
+
+// Create is Set for a key that must be absent. If it is deleted while it is still staged, the disk never hears of it.
+func (l *Layer) Create(key, value []byte) { l.own.set(key, note{hashOf(key), true}, value) }
 
 // Delete hides a key.
 func (l *Layer) Delete(key []byte) { l.Set(key, nil) }

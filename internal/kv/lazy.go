@@ -60,7 +60,7 @@ func (l *Lazy) WriteAhead(changes []Change, cleared ...Range) { l.Disk.Write(cha
 func (l *Lazy) settle() {
 	if l.Staging() {
 		changes := l.staged.inOrder()
-		l.staged, l.bytes, l.lastCount = table{}, 0, len(changes)
+		l.staged, l.bytes, l.lastCount = table{}, 0, len(l.staged.changes)
 		l.alarm.Clear()
 		l.Disk.Write(changes)
 	}

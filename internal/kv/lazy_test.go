@@ -62,10 +62,12 @@ func TestLazyReadsAsIfItWroteAtOnce(t *testing.T) {
 	for step := range 5000 {
 		layer := kv.NewLayer(lazy)
 		for range random.IntN(8) {
-			if random.IntN(3) == 0 {
-				layer.Delete(key())
+			if k := key(); random.IntN(3) == 0 {
+				layer.Delete(k)
+			} else if layer.Get(k) == nil && step%2 == 0 {
+				layer.Create(k, fmt.Append(nil, step))
 			} else {
-				layer.Set(key(), fmt.Append(nil, step))
+				layer.Set(k, fmt.Append(nil, step))
 			}
 		}
 		within, most := kv.Range{Start: key(), End: key()}, 1+random.IntN(50)
@@ -129,4 +131,26 @@ func TestKeysThatAgreeAtLengthAreStagedInOrder(t *testing.T) {
 		lazy.Stage(layer)
 		require.Equal(t, listed(model, all, 1<<30), listed(lazy, all, 1<<30))
 	}
+}
+
+func TestAKeyThatComesAndGoesWhileStagedNeverReachesTheDisk(t *testing.T) {
+	h, disk := &stillHost{}, &plainDisk{memory: kv.NewMemory()}
+	lazy := kv.NewLazy(h, disk, 1<<20)
+	stage := func(change func(*kv.Layer, []byte, []byte), value []byte) {
+		layer := kv.NewLayer(lazy)
+		change(layer, []byte("intent"), value)
+		lazy.Stage(layer)
+	}
+	stage((*kv.Layer).Create, []byte{1})
+	stage((*kv.Layer).Set, nil)
+	h.fire()
+	require.Zero(t, disk.changes)
+
+	stage((*kv.Layer).Create, []byte{1})
+	h.fire()
+	stage((*kv.Layer).Set, nil)
+	stage((*kv.Layer).Create, []byte{2})
+	stage((*kv.Layer).Set, nil)
+	h.fire()
+	require.Nil(t, disk.Get([]byte("intent")))
 }

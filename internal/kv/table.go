@@ -17,11 +17,17 @@ type table struct {
 	// slots is at most half full. Each has a hash above one more than an index, or is 0.
 	slots   []uint64
 	changes []Change
-	hashes  []uint32
+	notes   []note
 	// keys is where the next keys are copied to.
 	keys []byte
 	// sorted ranks the changes that were there at the last call of order.
 	sorted []rank
+}
+
+// note goes with a change. created is set if the state beneath the table lacks the key.
+type note struct {
+	hash    uint32
+	created bool
 }
 
 // rank stands for a change in a sorted list. Keys differ early, so their first bytes settle nearly
@@ -62,17 +68,17 @@ func (t *table) reserve(count int) {
 	if 2*count <= len(t.slots) {
 		return
 	}
-	t.changes, t.hashes = slices.Grow(t.changes, count-len(t.changes)), slices.Grow(t.hashes, count-len(t.hashes))
+	t.changes, t.notes = slices.Grow(t.changes, count-len(t.changes)), slices.Grow(t.notes, count-len(t.notes))
 	t.slots = make([]uint64, max(2<<bits.Len(uint(count-1)), 16))
-	for i, hash := range t.hashes {
-		*t.probe(t.changes[i].Key, hash) = uint64(hash)<<32 | uint64(i+1)
+	for i, n := range t.notes {
+		*t.probe(t.changes[i].Key, n.hash) = uint64(n.hash)<<32 | uint64(i+1)
 	}
 }
 
 // set copies a new key, and gives how many more bytes of keys and values the table has.
-func (t *table) set(key []byte, hash uint32, value []byte) (growth int) {
+func (t *table) set(key []byte, n note, value []byte) (growth int) {
 	t.reserve(len(t.changes) + 1)
-	slot := t.probe(key, hash)
+	slot := t.probe(key, n.hash)
 	if *slot != 0 {
 		change := &t.changes[uint32(*slot)-1]
 		growth, change.Value = len(value)-len(change.Value), value
@@ -82,14 +88,14 @@ func (t *table) set(key []byte, hash uint32, value []byte) (growth int) {
 		t.keys = make([]byte, 0, max(min(2*cap(t.keys), mostKeysBytes), leastKeysBytes, len(key)))
 	}
 	t.keys = append(t.keys, key...)
-	t.changes, t.hashes = append(t.changes, Change{slices.Clip(t.keys[len(t.keys)-len(key):]), value}), append(t.hashes, hash)
-	*slot = uint64(hash)<<32 | uint64(len(t.changes))
+	t.changes, t.notes = append(t.changes, Change{slices.Clip(t.keys[len(t.keys)-len(key):]), value}), append(t.notes, n)
+	*slot = uint64(n.hash)<<32 | uint64(len(t.changes))
 	return len(key) + len(value)
 }
 
 func (t *table) absorb(other *table) (growth int) {
 	for i, change := range other.changes {
-		growth += t.set(change.Key, other.hashes[i], change.Value)
+		growth += t.set(change.Key, other.notes[i], change.Value)
 	}
 	return growth
 }
@@ -174,11 +180,13 @@ func (t *table) from(within Range) func() (Change, bool) {
 	return within.each(start, end, func(i int) Change { return t.changes[ranks[i].index] })
 }
 
-// inOrder lists them all. A store goes through the keys several times, so they are laid out in that order too.
+// inOrder leaves out the keys that came and went. A store goes through the keys several times, so they are laid out in that order too.
 func (t *table) inOrder() []Change {
-	changes := make([]Change, len(t.changes))
-	for i, r := range t.order() {
-		changes[i] = t.changes[r.index]
+	changes := make([]Change, 0, len(t.changes))
+	for _, r := range t.order() {
+		if change := t.changes[r.index]; change.Value != nil || !t.notes[r.index].created {
+			changes = append(changes, change)
+		}
 	}
 	return withOwnKeys(changes)
 }

@@ -42,7 +42,8 @@ func (p *part) placeIntent(mayCommit bool) (charged int64) {
 			copied[half], value = true, request
 		}
 		key := intentKey(at, p.txn.Deadline, p.body)
-		p.set(key, 0, value)
+		p.layer.Create(key, value) // an attempt gets only one yes
+		p.count(key, storedBytes(key, value))
 		stored += storedBytes(key, value)
 	}
 	charged = p.chargeIntent(stored, +1)

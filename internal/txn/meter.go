@@ -32,6 +32,11 @@ func (m *meter) Set(key, value []byte) {
 	m.Layer.Set(key, value)
 }
 
+func (m *meter) Create(key, value []byte) {
+	m.work += setWork + len(value)
+	m.Layer.Create(key, value)
+}
+
 func (m *meter) Scan(within kv.Range, visit func(key, value []byte) bool) {
 	m.work += scanWork
 	m.Layer.Scan(within, func(key, value []byte) bool {

@@ -139,7 +139,8 @@ const memoFieldCount = 18
 
 // MarshalMsg leaves out an empty Era, Outline, Noticed, Secret, Charged, Tag and Lasting, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0, m.Tag == 0, m.Lasting == 0)
+	all, err := (*memoFields)(m).MarshalMsg(buf)
+	return trimOptional(all, len(buf), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0, m.Tag == 0, m.Lasting == 0), err
 }
 
 // UnmarshalMsg reads a memo with or without those.
