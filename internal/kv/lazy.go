@@ -45,7 +45,7 @@ func (l *Lazy) Stage(layer *Layer) {
 	if !l.Staging() && l.limit > 0 {
 		// An arc's voters stage the same changes. If they all wrote them at the same block, it would wait for that.
 		l.bytes = int(l.clock.Elapsed() % time.Duration(l.limit/2+1))
-		l.staged.reserve(l.lastCount)
+		l.staged.reserve(l.lastCount + l.lastCount/2) // the last may have been written early
 	}
 	if l.bytes += l.staged.absorb(&layer.own); l.bytes+len(l.staged.changes)*changeBytes > l.limit {
 		l.settle()

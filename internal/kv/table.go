@@ -22,6 +22,8 @@ type table struct {
 	keys []byte
 	// sorted ranks the changes that were there at the last call of order.
 	sorted []rank
+	// touched only keeps the compiler from dropping touch's reads.
+	touched int
 }
 
 // note goes with a change. created is set if the state beneath the table lacks the key.
@@ -93,8 +95,21 @@ func (t *table) set(key []byte, n note, value []byte) (growth int) {
 	return len(key) + len(value)
 }
 
+// touch reads what set will need, so that the processor waits for many cache misses at once.
+func (t *table) touch(notes []note) {
+	for _, n := range notes {
+		if slot := t.slots[n.hash&uint32(len(t.slots)-1)]; uint32(slot>>32) == n.hash && slot != 0 {
+			t.touched += len(t.changes[uint32(slot)-1].Key)
+		}
+	}
+}
+
 func (t *table) absorb(other *table) (growth int) {
+	const ahead = 32
 	for i, change := range other.changes {
+		if i%ahead == 0 && len(t.changes) > 0 {
+			t.touch(other.notes[i:min(i+ahead, len(other.notes))])
+		}
 		growth += t.set(change.Key, other.notes[i], change.Value)
 	}
 	return growth

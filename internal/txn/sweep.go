@@ -18,6 +18,8 @@ const (
 	sweepsPerMemo = 2
 	// sweepsPerBlock lets an arc with few writes catch up.
 	sweepsPerBlock = 16
+	// Blocks that are closer than restingGap share that, while no memo has been found to lapse.
+	restingGap wire.Time = 250
 	// sweepSteps is the debt at which a sweep is worth the cost of starting a scan.
 	sweepSteps    = 512
 	maxSweepSteps = 8192
@@ -25,7 +27,11 @@ const (
 
 // sweep deletes some lapsed memos, old tombstones, dead list items and ended pins.
 func (b *block) sweep() {
-	b.Tally.Debt += sweepsPerBlock
+	if gap := b.timeline.gap; b.Tally.Resting && gap > 0 && gap < restingGap {
+		b.Tally.Debt += 1 + uint32((sweepsPerBlock-1)*gap/restingGap)
+	} else {
+		b.Tally.Debt += sweepsPerBlock
+	}
 	if b.Tally.Debt < sweepSteps {
 		return
 	}

@@ -35,6 +35,8 @@ type timeline struct {
 	stored [2]int
 	// stands is whether this block's time is no later than an earlier one's.
 	stands bool
+	// gap is how far this block takes the time on.
+	gap wire.Time
 }
 
 func loadTimeline(state kv.Reader, arc ring.Arc) (t timeline) {
@@ -56,7 +58,7 @@ func (b *block) openTimeline() {
 		t.Began = b.Began
 		t.pass(b.Began)
 	}
-	t.stands = b.Time <= t.Highest
+	t.stands, t.gap = b.Time <= t.Highest, b.Time-t.Highest
 	t.pass(b.Time)
 }
 
