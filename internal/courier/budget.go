@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // When many arcs fail at once, as in a cut or an overload, every client retries every request with
 // more and more voters, and that load fails the arcs that were left. So retries are paid for, by
-// time and by answers, and a courier that sees trouble in many arcs turns thrifty: each retry then
+// time and by answers, and a courier that sees or hears of trouble in many arcs turns thrifty: each retry then
 // goes to one voter, at a higher price.
 
 const (
@@ -34,7 +35,23 @@ const (
 	maxTrouble    = 3 * thriftyAbove
 )
 
-type budget struct{ spent, lateArcs, lateErrands host.Bucket }
+// upheavalNews is how long a peer's word of an upheaval counts.
+const upheavalNews = 2 * longestWait
+
+type budget struct {
+	spent, lateArcs, lateErrands host.Bucket
+	// A peer sees an upheaval for itself. A client with few requests cannot, and takes the word of two peers, of which teller spoke last.
+	upheaval               func() bool
+	teller                 wire.Key
+	toldUntil, agreedUntil time.Duration
+}
+
+func (b *budget) hearOfUpheaval(from wire.Key, now time.Duration) {
+	if from != b.teller {
+		b.agreedUntil = b.toldUntil
+	}
+	b.teller, b.toldUntil = from, now+upheavalNews
+}
 
 func (b *budget) proved(e *Errand) {
 	if b.spent.Give(proofEarns); e.tries == 0 {
@@ -54,8 +71,8 @@ func (r *route) noteLate(e *Errand, now time.Duration) {
 }
 
 func (c *Courier) thrifty() bool {
-	now := c.host.Elapsed()
-	return min(c.budget.lateArcs.Owed(now), c.budget.lateErrands.Owed(now)) > thriftyAbove
+	b, now := &c.budget, c.host.Elapsed()
+	return min(b.lateArcs.Owed(now), b.lateErrands.Owed(now)) > thriftyAbove || now < b.agreedUntil || b.upheaval != nil && b.upheaval()
 }
 
 func (c *Courier) price(messages int) time.Duration {

@@ -136,3 +136,24 @@ func TestAThriftyCourierStillGetsPastADeadCoordinator(t *testing.T) {
 	w.Run(time.Second)
 	require.Equal(t, 1, write.calls)
 }
+
+func TestAClientRetriesOneVoterAtATimeOnceTwoPeersTellOfAnUpheaval(t *testing.T) {
+	sendings := func(tellers int, after time.Duration) int {
+		w := warmWorld(t)
+		c := w.At(low)
+		for _, p := range c.Peers[1 : 1+tellers] {
+			p.Say(&wire.Upheaval{})
+			p.Say(&wire.Upheaval{})
+		}
+		w.Run(after)
+		c.Lead().Silent, w.Sent = true, nil
+		w.submit(low)
+		w.Run(1400 * time.Millisecond)
+		return len(couriertest.Only[*wire.Submit](w.Host))
+	}
+	usual := sendings(0, time.Second)
+	require.Greater(t, usual, couriertest.Voters)
+	require.Equal(t, usual, sendings(1, time.Second), "one may be lying")
+	require.LessOrEqual(t, sendings(2, time.Second), 4)
+	require.Equal(t, usual, sendings(2, 11*time.Second))
+}

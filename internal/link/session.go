@@ -45,6 +45,8 @@ type session struct {
 	disowned bool
 	// raced is set if a connection was dialled beside it.
 	raced bool
+	// diverted is set if a connection has been open in its present silence.
+	diverted bool
 
 	// used is when it last had a message either way, and heard and spoke a packet.
 	born, used, heard, spoke time.Duration
@@ -126,7 +128,7 @@ func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
 	case s.lost(now):
 		fresh := e.dial(nameOf(to), now)
 		fresh.path.try(to.Dial, addr)
-		fresh.reached = s.reached
+		fresh.reached, fresh.diverted = s.reached, s.diverted
 		if e.carrier.Connected(to) || e.fallback.blocked(now) {
 			fresh.health.assumeBlocked(now)
 		}

@@ -75,3 +75,18 @@ func TestMessagesSoonTakeConnectionsOnceEitherEndLosesUDP(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientDoesNotDialAPeerThatStallsWhileAnotherAnswers(t *testing.T) {
+	t.Parallel()
+	w := sim.New(sim.Config{Seed: 1})
+	client, stalling, well := app(w, clean), peer(w, "stalling", clean), peer(w, "well", clean)
+	ask := func() {
+		client.read(stalling, 10, 10)
+		client.read(well, 10, 10)
+	}
+	repeat(w, 3, time.Second, ask)
+	before := client.Traffic().Dials
+	stalling.Freeze()
+	repeat(w, 60, 500*ms, ask)
+	require.Equal(t, before, client.Traffic().Dials)
+}

@@ -68,3 +68,28 @@ func TestACutAndItsHealingCostFewPacketsEvenAmongLiars(t *testing.T) {
 	require.Less(t, (packets()-before)/5, 40.0)
 	w.agreeWithin(25 * time.Second)
 }
+
+func TestACutIsAnUpheavalUntilSoonAfterItHealsAndAStormIsNone(t *testing.T) {
+	t.Parallel()
+	w := found(t, 120)
+	shaken := func() (count int) {
+		for _, p := range w.peers {
+			if p.Up() && p.Upheaval() {
+				count++
+			}
+		}
+		return count
+	}
+	heal := w.partition(w.draw(0.3)...)
+	w.Run(time.Minute)
+	heal()
+	w.Run(10 * time.Second)
+	require.Equal(t, len(w.peers), shaken())
+	w.Run(35 * time.Second)
+	require.Zero(t, shaken())
+	for _, p := range w.draw(0.05) {
+		p.PowerOff()
+	}
+	w.Run(time.Minute)
+	require.Zero(t, shaken())
+}

@@ -54,6 +54,15 @@ func (s *sizer) lossReported() float64 {
 }
 
 func (s *sizer) lossSeen() float64 {
+	lost := s.lostTogether()
+	if lost == 0 {
+		return 0
+	}
+	return min(1, float64(lost)/float64(min(s.table.live+lost, 2*neighboursPerSide)))
+}
+
+// lostTogether is the most of the missing neighbours that went within lossWindow.
+func (s *sizer) lostTogether() (lost int) {
 	var times []time.Duration
 	for _, e := range s.table.all {
 		if e.missed && e.has(neighbour) && s.now()-e.since < lossLasts {
@@ -61,15 +70,12 @@ func (s *sizer) lossSeen() float64 {
 		}
 	}
 	slices.Sort(times)
-	var lost, first int
+	first := 0
 	for i, at := range times {
 		for at-times[first] > lossWindow {
 			first++
 		}
 		lost = max(lost, i-first+1)
 	}
-	if lost == 0 {
-		return 0
-	}
-	return min(1, float64(lost)/float64(min(s.table.live+lost, 2*neighboursPerSide)))
+	return lost
 }

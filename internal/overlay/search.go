@@ -176,10 +176,10 @@ func (r *searcher) knock(now time.Duration) {
 		if r.table.isolated {
 			longest = minRetry
 		}
-		d.wait = min(max(2*d.wait, roundEvery), longest)
-		if !d.answered && d.wait == longest { // a question that names nobody takes a connection, and those that a cut holds up all open as it heals
+		if !d.answered && d.wait >= longest { // a question that names nobody takes a connection, and those that a cut holds up all open as it heals
 			d.owner = wire.Key{}
 		}
+		d.wait = min(max(2*d.wait, roundEvery), longest)
 		d.due, d.answered = now+d.wait, false
 		r.ask(&r.neighbours, host.Addr{ID: d.owner, Dial: r.cfg.Join[i]}, func(from wire.Key) { d.answered, d.owner = true, from })
 	}

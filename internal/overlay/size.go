@@ -61,6 +61,9 @@ func (s *sizer) measure(now time.Duration) {
 	s.measured = now
 	s.table.self.sample, s.table.self.lostPercent = float32(s.localSize()), uint8(100*s.lossSeen())
 	s.witnessedLoss = s.witnessedLoss || s.table.self.lostPercent >= wideLossPercent
+	if s.lostTogether() >= upheavalLosses {
+		s.upkeep.upheavalUntil = now + upheavalLasts
+	}
 	s.renewReports(now)
 	peers, confidence := s.reading()
 	if peers > 0 {

@@ -53,8 +53,8 @@ type upkeep struct {
 	rumoured                 bool
 	nextRollCall, nextRecall time.Duration
 	// Each neighbour that is lost, or comes back, adds to losses, which drains with time. If it overflows there is unrest.
-	losses      host.Bucket
-	unrestUntil time.Duration
+	losses                     host.Bucket
+	unrestUntil, upheavalUntil time.Duration
 }
 
 func (u *upkeep) noteLoss(now time.Duration) {

@@ -36,7 +36,7 @@ func (p *Pacemaker) noteLag(late time.Duration) {
 		weight = min(weight, float64(now-s.at)/float64(lagFall))
 	}
 	s.mean, s.at = s.mean+time.Duration(weight*float64(min(late, maxLateness)-s.mean)), now
-	if p.LoopLag() > lagGap || now < s.watchUntil {
+	if p.ownLag() > lagGap || now < s.watchUntil {
 		p.CheckLag()
 	}
 }
@@ -44,8 +44,15 @@ func (p *Pacemaker) noteLag(late time.Duration) {
 // CheckLag follows something slow, to see whether the cause is this peer.
 func (p *Pacemaker) CheckLag() { p.alarm.Within(lagGap) }
 
-// LoopLag is the extra time that a coordinator gets on that account.
+// LoopLag is the extra time that a coordinator gets on that account. An upheaval starves coordinators while voters are still punctual.
 func (p *Pacemaker) LoopLag() time.Duration {
+	if p.Machine.Upheaval() {
+		return max(p.ownLag(), maxLateness)
+	}
+	return p.ownLag()
+}
+
+func (p *Pacemaker) ownLag() time.Duration {
 	if s := &p.loopLag; p.Host.Elapsed()-s.at <= lagLife {
 		return lagFactor * s.mean
 	}

@@ -21,8 +21,9 @@ const timeout = pacemaker.LeastTimeout + 4*rostertest.RTT
 type voter struct {
 	*rostertest.Holder
 	*pacemaker.Pacemaker
-	machine *pacemaker.Machine
-	late    time.Duration
+	machine  *pacemaker.Machine
+	late     time.Duration
+	upheaval bool
 }
 
 func (*voter) Behind() bool       { return false }
@@ -35,6 +36,7 @@ func newVoter(t *testing.T, seat int) *voter {
 	v := &voter{Holder: rostertest.New(t, seat)}
 	v.machine = &pacemaker.Machine{
 		Uplink: &pacemaker.Uplink{Host: v.Host}, Lateness: func() time.Duration { return v.late }, Stopping: func() bool { return false },
+		Upheaval: func() bool { return v.upheaval },
 	}
 	v.Host = v.machine.Uplink
 	v.Pacemaker = pacemaker.New(pacemaker.Config{
@@ -99,6 +101,16 @@ func TestABusyArcsSilentCoordinatorIsSoonComplainedOf(t *testing.T) {
 	v := newVoter(t, 3)
 	v.hear(5*time.Second, 20*time.Millisecond)
 	v.Run(300 * time.Millisecond)
+	require.Empty(t, v.complaints())
+	v.Run(20 * time.Millisecond)
+	require.Equal(t, []int{1}, v.complaints())
+}
+
+func TestInAnUpheavalASilentCoordinatorGetsASecondMore(t *testing.T) {
+	v := newVoter(t, 3)
+	v.upheaval = true
+	v.hear(5*time.Second, 20*time.Millisecond)
+	v.Run(1300 * time.Millisecond)
 	require.Empty(t, v.complaints())
 	v.Run(20 * time.Millisecond)
 	require.Equal(t, []int{1}, v.complaints())

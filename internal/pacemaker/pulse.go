@@ -45,4 +45,4 @@ func (p *Pacemaker) takePulse() {
 }
 
 // lateness is what a message has lately waited for this peer, by the slower measure or the quicker.
-func (p *Pacemaker) lateness() time.Duration { return max(p.Machine.Lateness(), p.LoopLag()/lagFactor) }
+func (p *Pacemaker) lateness() time.Duration { return max(p.Machine.Lateness(), p.ownLag()/lagFactor) }

@@ -36,6 +36,10 @@ const (
 	maxRateLife = 16 * rateLife
 	rateKept    = 0.75
 
+	// A mean wait of harmfulWait over waitLife is more than jitter, or one burst, makes on a line with room.
+	harmfulWait = 8 * time.Millisecond
+	waitLife    = 4 * time.Second
+
 	// sentShare of the bytes counted really leave, since sizes are overstated.
 	sentShare  = 0.75
 	loadWindow = time.Second
@@ -57,6 +61,8 @@ type Uplink struct {
 	proposed, proposing map[wire.Hash]float64
 	// spared is when the proposals that went through carriers would have left.
 	spared time.Duration
+	// waited is how long messages have lately waited to leave, as of waitedAt.
+	waited, waitedAt time.Duration
 	// last and lastBytes spare a broadcast from being sized for each receiver.
 	last      wire.Message
 	lastBytes int
@@ -91,6 +97,7 @@ func (u *Uplink) Send(to host.Addr, m wire.Message) {
 	if m != u.last {
 		u.last, u.lastBytes = m, m.Msgsize()
 	}
+	u.noteWait()
 	u.count(m, u.lastBytes)
 	u.Host.Send(to, m)
 }
@@ -115,7 +122,23 @@ func (u *Uplink) count(m wire.Message, bytes int) {
 }
 
 // jammed reports whether a burst has filled the uplink, or would have without carriers.
-func (u *Uplink) jammed() bool { return u.Backlog()+max(u.spared-u.Elapsed(), 0) >= burstGap }
+func (u *Uplink) jammed() bool {
+	return u.Backlog()+max(u.spared-u.Elapsed(), 0) >= burstGap && (u.best < ampleRate || u.holdsUp())
+}
+
+// noteWait samples what a message would wait, if it were not for carriers.
+func (u *Uplink) noteWait() {
+	now := u.Elapsed()
+	if gap := now - u.waitedAt; gap >= harmfulWait {
+		wait := u.Wait() + max(u.spared-now, 0)
+		u.waited, u.waitedAt = u.waited+time.Duration(float64(wait-u.waited)*min(gap, burstGap).Seconds()/waitLife.Seconds()), now
+	}
+}
+
+// holdsUp reports whether messages have lately waited for the uplink, or may have: only the link's pacer can tell.
+func (u *Uplink) holdsUp() bool {
+	return u.waited >= harmfulWait || u.Line == nil || u.Line.LacksUDP()
+}
 
 // Backlog is the Line's.
 func (u *Uplink) Backlog() time.Duration {

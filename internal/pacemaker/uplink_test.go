@@ -33,9 +33,22 @@ func (pacedLine) Hope() float64           { return cable }
 
 func TestAMeasureThatThePacerRefutesKeepsNoRole(t *testing.T) {
 	l := &line{voter: newVoter(t, 0), bytesPerSecond: 1e9, willing: []int{2}}
-	l.machine.Uplink.Line = pacedLine{}
+	l.machine.Uplink.Line = queueingLine{}
 	require.Equal(t, 2, l.send(5*time.Second, cable/2))
 	require.InEpsilon(t, 1.75*cable, l.asks[0].BytesPerSecond, 0.1)
+}
+
+// queueingLine holds messages up, as a cable that is half full does.
+type queueingLine struct{ pacedLine }
+
+func (queueingLine) Queueing() time.Duration { return 20 * time.Millisecond }
+
+// Stalls anywhere make a measure read low, and the pacer too.
+func TestALineThatHasReadAsFibreIsNotLeftWhileItHoldsNothingUp(t *testing.T) {
+	l := &line{voter: newVoter(t, 0), bytesPerSecond: 1e9, willing: []int{2}}
+	l.machine.Uplink.Line = pacedLine{}
+	require.Equal(t, -1, l.send(time.Minute, cable/2))
+	require.Empty(t, l.asks)
 }
 
 func TestALoadThatAnUplinkCannotCarryIsNotTakenForItsRate(t *testing.T) {

@@ -91,6 +91,8 @@ func (p *testPeer) Down(id wire.Key) bool {
 
 func (*testPeer) Slowness() time.Duration { return 0 }
 
+func (p *testPeer) Upheaval() bool { return p.ring.loss >= defaultDamping.WideLoss }
+
 func (p *testPeer) seemsDown() bool {
 	return !p.machine.Up() && p.ring.Elapsed()-p.switched >= detection
 }

@@ -170,6 +170,10 @@ func (a *arcState) askWatched(lookBegan time.Duration) (next time.Duration) {
 		if !again || w.used < lookBegan && !w.doubted {
 			continue
 		}
+		if held := a.heldBack(w); held > 0 {
+			next = min(next, held)
+			continue
+		}
 		if w.asked == 0 || now-w.asked >= gap+slowness {
 			a.ask(w)
 			gap, _ = a.askGapFor(w)
@@ -177,6 +181,20 @@ func (a *arcState) askWatched(lookBegan time.Duration) (next time.Duration) {
 		next = min(next, w.asked+gap+slowness-now)
 	}
 	return next
+}
+
+// heldBack is how long a question still waits in an upheaval, unless a seat does. Every voter would ask every peer that
+// returns at once, and again each second until it has caught up.
+func (a *arcState) heldBack(w *watch) time.Duration {
+	if !a.overlay.Upheaval() || a.vacancy.on && !a.cutOff || a.rollCall.on {
+		return 0
+	}
+	wait := maxAskGap/2 + maxAskGap*time.Duration(a.self[0]^w.ID[0])/256
+	since := a.host.Elapsed() - w.asked
+	if up := a.overlay.UpFor(w.ID); up > 0 {
+		since = min(since, up)
+	}
+	return wait - since
 }
 
 func (a *arcState) ask(w *watch) {

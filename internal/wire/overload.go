@@ -4,7 +4,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Redirect RequestToSend ClearToSend
+//msgp:tuple Upheaval Redirect RequestToSend ClearToSend
 
 // Redirect tells the sender of a request that has the right cohort who coordinates it. It is a fifth the size of
 // a Located, which matters when a crowd turns to voters whose uplinks are full.
@@ -13,6 +13,9 @@ type Redirect struct {
 	Term   uint64
 	Hints  []Hint
 }
+
+// Upheaval tells a client that much of the ring is out of reach, or has just come back, so that lateness is no sign of a fault.
+type Upheaval struct{}
 
 // RequestToSend stands in for a large write until a voter has room for it. The answer is a ClearToSend or a Refusal.
 type RequestToSend struct {
@@ -34,4 +37,5 @@ func init() {
 	register(15, &Redirect{})
 	register(16, &RequestToSend{})
 	register(17, &ClearToSend{})
+	register(18, &Upheaval{})
 }

@@ -207,3 +207,33 @@ func (z *RequestToSend) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Cohort.Msgsize() + z.Request.Msgsize() + z.Deadline.Msgsize() + msgp.Uint32Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z Upheaval) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Upheaval) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 0 {
+		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Upheaval) Msgsize() (s int) {
+	s = 1
+	return
+}
