@@ -37,7 +37,7 @@ const (
 	rateKept    = 0.75
 
 	// A mean wait of harmfulWait over waitLife is more than jitter, or one burst, makes on a line with room.
-	harmfulWait = 8 * time.Millisecond
+	harmfulWait = 4 * time.Millisecond
 	waitLife    = 4 * time.Second
 
 	// sentShare of the bytes counted really leave, since sizes are overstated.
@@ -67,7 +67,7 @@ type Uplink struct {
 	last      wire.Message
 	lastBytes int
 
-	// rate is in bytes a second, or 0 if it has never been measured. best is the most that it has been, since stalls make it read low.
+	// rate is in bytes a second, or 0 if it has never been measured. Stalls make it read low, so best is the most that it has been since the line last lost a role.
 	rate, best float64
 	// nextTrial is when it may be measured again, and life how long the last measure was given.
 	nextTrial, life time.Duration
@@ -129,7 +129,7 @@ func (u *Uplink) jammed() bool {
 // noteWait samples what a message would wait, if it were not for carriers.
 func (u *Uplink) noteWait() {
 	now := u.Elapsed()
-	if gap := now - u.waitedAt; gap >= harmfulWait {
+	if gap := now - u.waitedAt; gap >= busyLateness {
 		wait := u.Wait() + max(u.spared-now, 0)
 		u.waited, u.waitedAt = u.waited+time.Duration(float64(wait-u.waited)*min(gap, burstGap).Seconds()/waitLife.Seconds()), now
 	}
