@@ -37,6 +37,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Showing life before a transfer](life-before-a-transfer.md)
 - [Entries, and dating a first write](entries.md)
 - [Where a large app's devices begin](entries-in-files.md)
+- [What grew with the ring: the entries' table, and the start](what-grew-with-the-ring.md)
 - [Bounding what a block does and what an app stores](metering.md)
 - [A light app beside a greedy one](rations.md)
 - [What one arc's word can make others do](one-arcs-reach.md)

@@ -88,7 +88,7 @@ Entries first asked any holder, and a standby's old certificate then cost a writ
 | With no news | one question and its answer in 5 s |
 | To fill it | 1 MB from each of three partners |
 
-Posts change whenever a coordinator does, and each comes from all three partners. In the simulator first contacts were as fast in the first 40 s of traffic as later, 40 s after the ring began.
+Posts changed whenever a coordinator did, and each came from all three partners. [That cost too much among 40,000](what-grew-with-the-ring.md). In the simulator first contacts were as fast in the first 40 s of traffic as later, 40 s after the ring began.
 
 ## Real doors
 
@@ -160,8 +160,8 @@ A page's write goes by its entry's relay while the coordinator's door opens.
 
 ### The table
 
-The three public voters nearest an arc's centre each *post* who coordinates it, signed, at each change and every hour.
-Every 5 s, or every second in its first half minute, an entry asks one of three partners for new posts.
+The three public voters nearest an arc's centre each *post* who coordinates it, signed, and again every hour. A change waits a quarter of a second for each arc in the ring.
+Every 5 s, or twice a second in its first half minute, an entry asks one of three partners which posts are new, and fetches those that it lacks.
 
 For each arc's width of the ring it keeps the five posts whose signers' cards lie nearest the centre.
 It takes the coordinator that most of the nearest three name, and the holder that it asks corrects that.
@@ -172,7 +172,7 @@ It takes the coordinator that most of the nearest three name, and the holder tha
 |---|---|
 | An entry | Wastes one path, or answers first with an old time or false addresses, which costs a probe or a retry. It sees a sealed read and its answer, and can repeat it for a minute |
 | A poster | Takes one place, where it lies. Two among an arc's nearest three cost each first read there a round trip |
-| A partner | Hides posts, which the other two supply |
+| A partner | Hides posts, which the other two supply. One is replaced every five minutes |
 
 ### Bounds
 

@@ -156,7 +156,7 @@ lately made it look slow.
 ### Joining, restarts and cuts
 
 A newcomer tries each joining address until it has answered and the newcomer has a full set of neighbours, at least once a minute. It never founds a ring. Tables, the offer and
-the size estimate are on disk, so a restart needs no address. A changed table is saved every 30 s, and at once if none of the saved peers can be dialled and means to stay. A peer that starts from its disk redials
+the size estimate are on disk, so a restart needs no address, and with a full set of neighbours tries none. A changed table is saved every 30 s, and at once if none of the saved peers can be dialled and means to stay. A peer that starts from its disk redials
 its table nearest first, 16 peers a second. Lost neighbours are called for 7 days,
 at most about 2 minutes apart, and for ever if no live peer is left. When one returns, all are called.
 
