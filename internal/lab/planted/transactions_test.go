@@ -43,7 +43,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a raise in a full arc is counted", "txn/reservation.go", "u.overhead.Overdraft+more > spareBytes", "(!%s && (%s) || more > spareBytes)", "TestAnAppCannotRaiseItsLevelAgainAndAgainInAFullArc"},
 
 		// A false word gains its signer nothing, and nobody else can give one.
-		{"a word needs its secret", "txn/word.go", "slices.Contains(opened, t.Hashlocks[1+i])", alwaysTrue, "TestAWordCoversOnlyThePositionsWhoseSecretsItHas"},
+		{"a word needs its secret", "txn/entry.go", "slices.Contains(opened, t.Hashlocks[1+i])", alwaysTrue, "TestAWordCoversOnlyThePositionsWhoseSecretsItHas"},
 		{"so does taking back", "txn/word.go", "slices.Contains(opened, t.Hashlocks[0])", alwaysTrue, "TestOnlyTheSignerGivesAWordOrTakesAYesBack"},
 		{"a provisional yes proves nothing", "txn/word.go", "verdict != wire.VerdictYes || !IsProvisional(t)", alwaysTrue, "TestAProvisionalYesCommitsNothingElsewhereAndCanBeTakenBack"},
 		{"a get sees past one only on a word", "txn/view.go", "!p.heard.vouched", alwaysFalse, "TestAGetSeesPastAProvisionalYesOnlyOnTheSignersWord"},
