@@ -40,7 +40,7 @@ func TestRetiredKeysCannotForgeAReceiptThatLooksCurrent(t *testing.T) {
 	fake := bridge.HandOver(own, arc)[0]
 	body := wire.Txn{App: w.app.Grant.Card.App, ID: wire.ID{1}, Ops: []wire.Op{w.client.sealOp(&Op{Kind: OpAdd, Key: keys[0], Amount: 1_000_000})}}
 	w.Execute = func(_ ring.Arc, _ *wire.Entry, _ *wire.Txn) wire.Result {
-		return wire.Result{Verdict: wire.VerdictCommitted}
+		return wire.Result{Verdict: wire.VerdictCommitted, Ops: []wire.OpResult{{}}}
 	}
 	forged := &Receipt{trust: w.Trust, txn: body, proofs: []courier.Delivery{{
 		Cohort:  &lineage.Proved{Cohort: fake.Cohort, Links: fake.Links},
