@@ -25,9 +25,12 @@ type hostCommand struct {
 	BasePort       int      `default:"8000" help:"The first of the ports that peers listen on."`
 	// RealNetwork keeps delay and loss from being added twice; the gain was not measured. It is off because hosts in one room
 	// have almost none. Turn it on if the hosts' own links delay and drop packets. See journal/real-lab.md.
-	RealNetwork bool           `help:"Leave delay and loss to the real network. Cuts and uplink caps still apply."`
-	Linger      time.Duration  `default:"25s" help:"How long peers stay up after the read-back, for hosts that are slower."`
-	Nice        int            `default:"19" help:"How far the peers' priority is below the clients'. Give 0 on a machine that other work shares."`
+	RealNetwork bool          `help:"Leave delay and loss to the real network. Cuts and uplink caps still apply."`
+	Linger      time.Duration `default:"25s" help:"How long peers stay up after the read-back, for hosts that are slower."`
+	Nice        int           `default:"19" help:"How far the peers' priority is below the clients'. Give 0 on a machine that other work shares."`
+	// SteadyPower spares each checked write a sync of the lab's own, so that --max-ops can cover every key. It is off because
+	// a host that restarts then spoils the run. Turn it on if no host is meant to. See journal/checker.md.
+	SteadyPower bool           `help:"Do not sync the record before each checked write. No host may restart."`
 	ResultSize  scenario.Bytes `default:"240KB" help:"The size to thin the result file down to."`
 }
 
@@ -45,6 +48,7 @@ func (c *hostCommand) Run() error {
 	}
 	config.Spread = &rack.Spread{
 		Hosts: c.Hosts, Index: c.Index, BasePort: c.BasePort, Start: time.Time(c.Start), RealPaths: c.RealNetwork, Linger: c.Linger, Nice: c.Nice,
+		SteadyPower: c.SteadyPower,
 	}
 	config.Spread.Early = func(early *record.Record) {
 		if err := c.save(&config, early); err != nil {
