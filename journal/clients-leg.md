@@ -73,7 +73,7 @@ Near an uplink's limit it is then no clear gain: of 450, 800 and 1,600 such gets
 
 The manual has the idea. These are the finer rules and limits, as they stood after the first run of 40,000 real peers. The code has the present numbers.
 
-A client learns where an arc's voters listen when it finds the arc, keeps that between runs, and asks the coordinator again once a minute while it uses it.
+A client learns where an arc's voters listen when it finds the arc, keeps that between runs, and asks the coordinator again once a minute while it uses it, but no more than 8 arcs a minute.
 A new address for a voter that has been answering is tried only once that voter keeps the client waiting.
 
 ### When the coordinator fails
