@@ -46,7 +46,7 @@ R1662's test has a calm p99 of 246 ms. With the trickle taken out it is 827, and
 
 ## Costs
 
-- A standby of 4 GB takes about half an hour from 19 busy holders, and 2.2 hours from 4. A second storm meanwhile finds fewer standbys, and heavy churn can use them up ([CP3](bugs/CP3-the-last-standbys-refill-no-faster.md)).
+- A standby of 4 GB takes about half an hour from 19 busy holders, and 2.2 hours from 4. A second storm meanwhile finds fewer standbys, and heavy churn can use them up. [One copy is then urgent](bugs/CP3-the-last-standbys-refill-no-faster.md).
 - A nearer newcomer to an arc of over 256 MiB more often stands by until the next churn ([R170](bugs/R170-slow-newcomer-has-no-vote.md)).
 - The first writes after an idle minute meet copies at full speed, for the few seconds that pieces are already queued. Reads alone do not slow a copy.
 - An urgent copy no longer yields to slowing writes at all, except in its scan. It still has the lowest priority on the line.

@@ -19,7 +19,9 @@ type chooser struct {
 	lead uint64
 	// moving means that the voters had passed the last height tried.
 	moving bool
-	turn   int
+	// widened means that a height has been given up for the sake of more holders.
+	widened bool
+	turn    int
 	// surveyHeight is where the cohort stood when the height was picked.
 	surveyHeight uint64
 }

@@ -33,7 +33,7 @@ type arcState struct {
 	vacancy, unfilled spell
 	// untaken times there being a lost voter whose seat no peer is even on its way to.
 	untaken spell
-	// successors are the peers that are due a vote, while a seat waits for them. Their copies go first.
+	// successors are the peers that are due a vote, while a seat waits for them, or else one for an arc that has lost every standby. Their copies go first.
 	successors []wire.Member
 	// starved times there being too few willing peers, of those that this voter knows, to keep the floor or the
 	// seats for peers that accept connections. scarce means that an unwilling voter keeps one of those.
@@ -51,8 +51,9 @@ type arcState struct {
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
 	losses []loss
-	// mostVoters is the most that this peer has known the arc to have.
-	mostVoters int
+	// mostVoters is the most that this peer has known the arc to have, and hadStandbys whether it has known it to have any of those.
+	mostVoters  int
+	hadStandbys bool
 	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
 	// that the last ending left seated in spite of that.
 	replacing, spared []wire.Key
@@ -72,7 +73,7 @@ type arcState struct {
 // succeed begins the state of a new cohort from its predecessor's, if this peer held that.
 func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0, answered: never}
-	a.mostVoters = len(cohort.Voters)
+	a.mostVoters, a.hadStandbys = len(cohort.Voters), len(cohort.Standbys) > 0
 	if old == nil {
 		a.wait.stirred, a.window = now, window{churned: never, lastTwo: [2]time.Duration{never, never}}
 		a.wait.begin(now, cohort.Epoch > 0)
@@ -88,7 +89,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	if old.cohort.Arc == cohort.Arc {
 		a.spurned, a.outgrown = old.spurned, old.outgrown
 	}
-	a.mostVoters = max(a.mostVoters, old.mostVoters)
+	a.mostVoters, a.hadStandbys = max(a.mostVoters, old.mostVoters), a.hadStandbys || old.hadStandbys
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.

@@ -50,9 +50,6 @@ func requireCheapCopies(t *testing.T, settings wire.Settings) {
 
 func TestAnArcThatHasLostEveryStandbySoonHasOneAgain(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "CP3", "it has no standby") {
-		return
-	}
 	w := newHonestRing(t, simring.Config{
 		Peers:    slices.Repeat([]simring.PeerConfig{{Link: homeLink(50)}}, 24),
 		Settings: wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 1000}, DeclaredBytes: 300e6,

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -56,9 +55,11 @@ func TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow(t *testing.T) {
 
 func TestACopyUsesFastHoldersThatHeardOfItLate(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "CP9", "the copy stayed with the slow holders") {
-		return
-	}
+	require.Less(t, copyTimeBesideAWrite(t, true), copyTimeBesideAWrite(t, false)*11/10, "the copy stayed with the slow holders")
+}
+
+// copyTimeBesideAWrite has six fast holders of 19, which may hear of the copy only once the write has taken them past its height.
+func copyTimeBesideAWrite(t *testing.T, late bool) time.Duration {
 	peers := slices.Repeat([]simring.PeerConfig{{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1e5}}}, 19)
 	const fast = 6
 	for i := range fast {
@@ -69,7 +70,7 @@ func TestACopyUsesFastHoldersThatHeardOfItLate(t *testing.T) {
 	w := &honestRing{Ring: r}
 	w.Run(3 * time.Second)
 	p := w.admit(simring.PeerConfig{Link: sim.Link{RTT: 80 * time.Millisecond}}, func(at ring.Position) bool { return ring.Arc{}.Centre().Distance(at) > 1<<63-1<<56 })
-	fetching, late := false, true
+	fetching := false
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
 		_, asks := m.(*wire.CopyAsk)
 		_, fetches := m.(*wire.CopyFetch)
@@ -83,5 +84,5 @@ func TestACopyUsesFastHoldersThatHeardOfItLate(t *testing.T) {
 	w.Run(time.Second)
 	late = false
 	require.True(t, w.Await(time.Hour, func() bool { return !p.Holding(0).Copying }))
-	require.Less(t, w.Elapsed()-began, time.Minute, "the copy stayed with the slow holders")
+	return w.Elapsed() - began
 }
