@@ -165,11 +165,12 @@ func (r *searcher) guide(s *search) *entry {
 
 // knock tries each joining address until it has answered, since the others may lead only to peers
 // that are as lost as this one. It goes on while this peer is isolated, or knows so few that they
-// may all be liars.
+// may all be liars. One that has just lost some of many finds others through the rest.
 func (r *searcher) knock(now time.Duration) {
+	knowsFew := r.table.span.whole() && (r.table.live < neighboursPerSide/2 || !r.upkeep.rationed())
 	for i := range r.doors {
 		d := &r.doors[i]
-		if now < d.due || d.answered && !r.table.isolated && !r.table.span.whole() {
+		if now < d.due || d.answered && !r.table.isolated && !knowsFew {
 			continue
 		}
 		longest := maxKnockWait
