@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/nap"
 )
 
 // Each thread that Go may use wakes to look for work whenever another finds some. A peer at its usual load needs a
@@ -38,12 +40,7 @@ func fitThreads(ctx context.Context, usedCPU func() (time.Duration, bool)) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	t, wasBusy, looked := threads{looksLeft: 1}, true, time.Now()
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for nap.Sleep(time.Second); ctx.Err() == nil; nap.Sleep(time.Second) {
 		total, _ := usedCPU()
 		busy := t.busy(float64(total-used) / float64(time.Since(looked)))
 		if busy && !wasBusy {
