@@ -95,7 +95,14 @@ So a peer that can hardly hear draws three to eight times the packets of a quiet
 In 80 real peers at a quarter of the load, the overlay takes 0.4% of the CPU and entries about as much. Checking signatures takes 20%, nearly all for certificates, as in [the last profile](cost-of-a-peer.md).
 Leaving out a voter's own signature, fixing one coefficient of a batch, or halving the others would each save about 1% of a peer, by arithmetic. The last two need curve code of our own. None was built.
 
-An idle peer took 2.0 ms/s there. A fifth of that was in the lab's delay line and its watch for pauses, without the wake-ups that they cause. The overlay's own work was 4%, and the rest is waking for a few packets a second.
+An idle peer took 2.0 ms/s there, but **half of that is the lab's:** its delay line, and a watch for pauses that wakes ten times a second. `experiments/cost/idle.py` runs 48 plain peers on loopback, here on four cores of a busy machine:
+
+| Idle | All | Behind NAT: no arc; voter | Public voter | Coordinator |
+|---|---|---|---|---|
+| ms/s; the goal is 1.5 | **1.0** | 0.5; 0.7 | 1.5 | 2.8 |
+| Wake-ups a second | 9 | 5; 6 | 15 | 27 |
+
+Its one runtime ticker was 2.4 wake-ups a second and 0.04 ms, and now naps like the rest. We left the lab's watch alone, since a coarser one would excuse fewer real pauses.
 
 ## Wrong guesses
 

@@ -50,6 +50,7 @@ type gossip struct {
 	own   *wire.SignedPost
 	// trueAt is when own, or the lack of one, was last true.
 	trueAt   time.Duration
+	began    time.Duration
 	partners [partners]partner
 	turn     int
 }
@@ -58,14 +59,14 @@ func (g *gossip) now() wire.Time { return wire.TimeOf(g.Host.Now()) }
 
 func (g *gossip) start(config *Config) {
 	// Marks begin at the time, so that a restart's pass the last run's.
-	*g = gossip{Config: config, table: table{trust: config.Trust, mark: uint64(config.Host.Now().UnixMicro())}}
+	*g = gossip{Config: config, began: config.Host.Elapsed(), table: table{trust: config.Trust, mark: uint64(config.Host.Now().UnixMicro())}}
 	g.Host.After(2*fillGap+time.Duration(g.Host.Rand().Int64N(int64(partners*fillGap))), g.tick)
 }
 
 func (g *gossip) tick() {
 	if !g.Peer.Open() {
 		g.table.rows, g.own, g.partners, g.turn = nil, nil, [partners]partner{}, 0
-		g.Host.After(6*askGap, g.tick)
+		g.Host.After(min(g.Host.Elapsed()-g.began, 6*askGap), g.tick) // a router opens its port soon after the start, if at all
 		return
 	}
 	if g.turn++; g.filling() {
@@ -124,7 +125,7 @@ func (g *gossip) post() {
 	}
 }
 
-func (g *gossip) lag() time.Duration { return lagPerArc << min(g.table.depth, maxCellDepth) }
+func (g *gossip) lag() time.Duration { return lagPerArc << g.table.cellAt(g.position).Depth }
 
 func (g *gossip) filling() bool { return g.turn < fillTurns }
 

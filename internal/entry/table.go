@@ -117,9 +117,13 @@ func (t *table) take(s *wire.SignedPost, now wire.Time) (genuine bool) {
 	return true
 }
 
+func (t *table) cellAt(p ring.Position) ring.Arc {
+	return ring.ArcAt(p, min(max(t.depth, t.trust.AnchorAt(p).Arc.Depth), maxCellDepth))
+}
+
 // roomFor gives the row that a new signer's displaces, or -1. A cell keeps those nearest its centre, as holders are chosen.
 func (t *table) roomFor(next row) (out int, room bool) {
-	cell := ring.ArcAt(next.position, min(max(t.depth, t.trust.AnchorAt(next.position).Arc.Depth), maxCellDepth))
+	cell := t.cellAt(next.position)
 	worse := func(a, b row) bool {
 		return cmp.Or(cmp.Compare(min(len(b.Post.Leads), 1), min(len(a.Post.Leads), 1)), cell.Centre().Compare(a.position, b.position)) > 0
 	}
