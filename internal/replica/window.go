@@ -36,8 +36,10 @@ func (w *window) certified(took time.Duration) {
 	w.least = min(cmp.Or(w.least, took), took)
 }
 
+func (w *window) staysOpen(laden bool) bool { return laden && w.least >= 2*leastGap }
+
 func (w *window) blocks(most int, laden bool) int {
-	if laden && w.least >= 2*leastGap {
+	if w.staysOpen(laden) {
 		return most
 	}
 	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)

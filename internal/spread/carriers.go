@@ -3,9 +3,10 @@ package spread
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/safety"
 )
 
 // No voter is asked how fast it is. The coordinator guesses, and gives each shard to the uplink that would have sent it
@@ -21,6 +22,8 @@ const (
 	uselessBelow = 8
 	holdTrips    = 8
 	maxStrikes   = 6
+	// The arc may wait for a carrier once in warnTrips with no strike. A short outage of the coordinator's own line makes them all late.
+	warnTrips = 32
 	// ownShare of the coordinator's uplink is for shards. Every answer and receipt needs it too.
 	ownShare = 0.4
 	// directTrips is how long a voter for whom the arc had to wait is sent whole proposals.
@@ -37,11 +40,12 @@ type seat struct {
 	// rate is the bytes a second that it is taken to carry, or 0 before the first guess. By that it is busy until free.
 	rate float64
 	free time.Duration
-	// strikes counts those that it has lately had, the last at struck.
-	strikes           int
-	struck, heldUntil time.Duration
-	// directUntil is how long it is sent whole proposals.
+	// strikes counts those that it has lately had, the last at struck. warned is when the arc last waited for it.
+	strikes                   int
+	struck, heldUntil, warned time.Duration
+	// directUntil is how long it is sent whole proposals, and waits counts the rounds that have waited for it meanwhile.
 	directUntil time.Duration
+	waits       int
 }
 
 func sendTime(bytes int, rate float64) time.Duration {
@@ -50,21 +54,36 @@ func sendTime(bytes int, rate float64) time.Duration {
 
 func (c *carriers) firstGuess() float64 { return min(firstRate, c.Line.Pace()) }
 
-// direct has the seats that are sent whole proposals, or as many of them as there is time for. Those that signed the last
-// certificate come first: the arc needs them, and a liar that only asks must not take their places.
-func (c *carriers) direct(most int) (seats uint64) {
+// direct has the seats that are sent whole proposals, which take so long each, or as many as there is time for. Those that signed
+// the last certificate come first: the arc needs them, and a liar that only asks must not take their places. If it keeps waiting
+// for one of those, that is worth as much of the uplink's time as a wait costs.
+func (c *carriers) direct(each, spare time.Duration) (seats uint64) {
 	var signers uint64
 	if high := c.Voter.High(); high != nil {
 		signers = high.Quorum.Signers
 	}
+	var spent time.Duration
 	for _, among := range [...]uint64{signers, ^signers} {
 		for i := range c.seats {
-			if among&(1<<i) != 0 && c.Host.Elapsed() < c.seats[i].directUntil && bits.OnesCount64(seats) < most {
-				seats |= 1 << i
+			s, most := &c.seats[i], spare
+			if signers&(1<<i) != 0 && s.waits > safety.Window {
+				most = 2*c.trip() - c.Line.Queue()
+			}
+			if among&(1<<i) != 0 && c.Host.Elapsed() < s.directUntil && spent+each <= most {
+				seats, spent = seats|1<<i, spent+each
 			}
 		}
 	}
 	return seats
+}
+
+// waitedFor notes that a round has waited for a voter's shards.
+func (c *carriers) waitedFor(voter int) {
+	s, now := &c.seats[voter], c.Host.Elapsed()
+	if now >= s.directUntil {
+		s.waits = 0
+	}
+	s.directUntil, s.waits = now+directTrips*c.trip(), s.waits+1
 }
 
 // plan is who would carry a proposal's shards.
@@ -142,16 +161,28 @@ func (c *carriers) measure(carrier int, planned share, took time.Duration) {
 
 // stalled takes in that the arc had to wait for shards that were sent at some time.
 func (c *carriers) stalled(carrier int, sent time.Duration) {
-	if s := &c.seats[carrier]; sent >= s.struck && s.rate > 0 {
+	s, now := &c.seats[carrier], c.Host.Elapsed()
+	if sent < max(s.struck, s.warned) || s.rate == 0 {
+		return
+	}
+	again := s.warned > 0 && now-s.warned < warnTrips*c.trip() || c.remembers(s)
+	if s.warned = now; again {
 		s.rate /= mostChange
 		c.strike(s)
 	}
 }
 
 func (c *carriers) strike(s *seat) {
-	now, hold := c.Host.Elapsed(), func() time.Duration { return holdTrips * c.trip() << (2 * s.strikes) }
-	if now > s.heldUntil+4*hold() {
+	now := c.Host.Elapsed()
+	if !c.remembers(s) {
 		s.strikes = 0
 	}
-	s.struck, s.heldUntil, s.strikes = now, now+hold(), min(s.strikes+1, maxStrikes)
+	s.struck, s.heldUntil, s.strikes = now, now+c.hold(s), min(s.strikes+1, maxStrikes)
+}
+
+func (c *carriers) hold(s *seat) time.Duration { return holdTrips * c.trip() << (2 * s.strikes) }
+
+// remembers reports whether a carrier has strikes that still count.
+func (c *carriers) remembers(s *seat) bool {
+	return s.strikes > 0 && c.Host.Elapsed() <= s.heldUntil+4*c.hold(s)
 }

@@ -41,7 +41,7 @@ type carried struct {
 func (s *Sender) dispatch(p *wire.Proposal) int {
 	encoded, skip := wire.Encode(nil, p), s.Absent()|1<<s.Seat
 	size, trip, queue, pace := len(encoded), s.trip(), s.Line.Queue(), s.Line.Pace()
-	viaShards := (1<<len(s.seats) - 1) &^ (skip | s.direct(int((trip/2-ownWeight*queue)/max(sendTime(size, pace), 1))))
+	viaShards := (1<<len(s.seats) - 1) &^ (skip | s.direct(sendTime(size, pace), trip/2-ownWeight*queue))
 	need, all := shape(size)
 	whole := sendTime(size*bits.OnesCount64(viaShards), pace)
 	cost := whole + ownWeight*min(queue, whole)
@@ -155,7 +155,7 @@ func (s *Sender) blame(c *carried, voter int, missed uint64) {
 			}
 		}
 	}
-	s.seats[voter].directUntil = s.Host.Elapsed() + directTrips*s.trip()
+	s.waitedFor(voter)
 	for ; explained != 0; explained &= explained - 1 {
 		s.seats[bits.TrailingZeros64(explained)].directUntil = 0
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -45,9 +44,6 @@ func TestLyingOrDeadCarriersOnlyDelayAnArcBriefly(t *testing.T) {
 
 func TestStarvingCarriersNeverKeepAnArcSlow(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "SY2", "is not less than") { // any change of timing moves it to other seeds
-		return
-	}
 	for _, seed := range []uint64{11, 22} {
 		importBesideCarriers(t, seed, "starve")
 	}
