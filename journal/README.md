@@ -272,6 +272,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Measuring where the time goes](where-the-time-goes.md)
 - [One beat](one-beat.md)
 - [Carriers](carriers.md)
+- [Headway](headway.md)
+- [A coordinator's cost](cost-of-a-coordinator.md)
 - [Timer slack](timer-slack.md)
 - [Compressed blocks for standbys](compressed-blocks.md)
 - [Wide arcs and the beat, beside version 0.5](beside-version-0.5.md)

@@ -161,10 +161,10 @@ The spares cover lost packets and a carrier that stalls, with no round trip.
 | What the coordinator sees | What it does |
 |---|---|
 | The middle voter's timing of a carrier's shards, which ballots bring | moves its guess halfway to what that shows |
-| The arc is waiting, and more than f voters ask for one carrier's shards | takes a third of its guess. That is a *strike* |
+| The arc is waiting, and more than f voters ask for one carrier's shards | takes a third of its guess, unless that is its first fault in 32 round trips and it has no strike. That is a *strike* |
 | A guess falls to an eighth of the first | gives that carrier nothing. That is a strike too |
 | A strike | lets the guess not rise for 8 round trips, and four times as long after each further one |
-| The arc is waiting for a voter that lacks shards, and no carrier is to blame | sends that voter whole proposals for 128 round trips, while its own line has time for that, signers first |
+| The arc is waiting for a voter that lacks shards, and no carrier is to blame | sends that voter whole proposals for 128 round trips, while its own line has time for that, signers first. A signer that over four rounds have waited for may have two round trips of that line |
 
 ### Replies
 

@@ -24,6 +24,24 @@ A retry is always run, since only an entry makes voters replace a dead coordinat
 
 **A miss.** The goal for the median transfer of a client that knows both arcs was 340 ms. A client that is idle in both needs four round trips, about 365, and no fewer keep the vote from a liar.
 
+## A client at work
+
+Among 1,024 arcs even a busy server has not heard from most in the last 10 s. So nearly every transfer took that round trip and two certificates, and a hot one took seven trips.
+Among 40,000 real peers, the ledger's typical transfer spent 181 ms finding its arcs, against 57 among 10,240.
+
+The probe is older than [taking back](taking-back.md). **A client that has had any result in the last 10 s, and has no arc in doubt, now skips it if its attempt has hash locks.**
+If an arc is silent for 1.5 s, it takes such an attempt back in all its arcs, asked or not, since a liar in the silent one could play it in the others. The timeout then puts every arc in doubt, as before.
+
+| `many-transfers.json` in [experiments/cost](../experiments/cost/README.md): 256 simulated arcs, seeds 71 and 72 | Before | After |
+|---|---|---|
+| Ordinary transfers, p50 / p99 ms | 367 / 798; 368 / 809 | **287** / 799; **287** / 795 |
+| The ledger's | 327 / 915; 314 / 886 | 306 / 932; 305 / 878 |
+| The hot account's | 577 / 1,110; 573 / 1,120 | 572 / 1,120; 570 / 1,100 |
+
+"After" also has [fewer shortcuts and checks](cost-of-a-coordinator.md). The p99 did not move: it is first contacts, and transfers that vote in a row. The hot account's app is the largest, and among 256 arcs it hears from most.
+
+**The price.** Each such client can lock keys for about 2 s in the first seconds of an outage that it meets, and for as long as that lasts if it is killed in those 2 s. Idle clients, members and large writes still ask first.
+
 ## Seeds that hold nothing
 
 Only holders filled their directories. In wide arcs many public peers hold nothing, and as seeds they could name no holder and fetch no proof for a page. Now every public peer that is not metered fills its own.

@@ -111,16 +111,16 @@ or the word beforehand it places none, and then no other arc's outage can freeze
 Only a coordinator sees all of a key's traffic, so it says which keys are busy, and a new client does as well as an old one. If several arcs have one, the busiest goes last.
 One that goes first takes an intent, so the other's outage can freeze it.
 
-Coordinators also tell each other of their votes, which saves half a round trip where no word is awaited.
+Coordinators also tell each other of the votes that one of them waits for, which saves half a round trip where no word is awaited.
 
-An intent waits for its other arcs, so the client signs only once each has committed a block in the last 10 s. If it has seen none, a holder shows one, in one round trip. A quiet arc runs a probe, in three.
+An intent waits for its other arcs, so the client signs only once each has committed a block in the last 10 s. If it has seen none, a holder shows one, in one round trip. A quiet arc runs a probe, in three. A client that is [at work](life-before-a-transfer.md#a-client-at-work) skips this.
 So must an arc that has been silent for 1.5 s, and all arcs for a while after a timeout.
 
 ### The signer's word
 
 | Secret | Means | An honest signer shows it |
 |---|---|---|
-| a position's | it has a yes | to resolve intents, or to the arc that votes last, once that has shown a new block |
+| a position's | it has a yes | to resolve intents, or to the arc that votes last, once its coordinator has said that it has a new block |
 | the other | the attempt is taken back | if it has shown none, and an arc has been silent for 1.5 s or the call times out |
 
 So a plain yes is *provisional*, and proves nothing to another arc or in a receipt. A finisher makes it *firm* by showing that every other arc has answered, and it then cannot be taken back.

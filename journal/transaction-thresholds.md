@@ -58,7 +58,7 @@ If only the fingerprints differ, the refusal gives the hash that the arc remembe
 
 ## Shortcuts
 
-Coordinators tell each other directly when a yes is certified and when a vote is committed. The client brings the same news half a round trip
+Coordinators tell each other directly when a yes that the other has asked about is certified, and when a vote is committed. The client brings the same news half a round trip
 later, so these shortcuts are never acknowledged or resent, and nothing is lost without them. A transaction with over 8 groups elsewhere gets none.
 
 ## Gets that see past an intent

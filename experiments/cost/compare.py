@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""compare.py DELAYLINE SCENARIO SEED RINGLAB... runs a ring of 80 real peers for each build, all at once.
+"""compare.py DELAYLINE SCENARIO SEED RINGLAB... runs a ring of 80 real peers, or PEERS, for each build, all at once.
 
 Each has a network of its own, so the lab adds no delay. It writes into the current directory, and needs root.
 With PERF=1 it also records every process in perf.data, for fold.py.
@@ -37,7 +37,7 @@ rings = []
 for i, build in enumerate(builds):
     shutil.rmtree(f'ring{i}', ignore_errors=True)
     flags = (f'--hosts 10.99.0.1 --index 0 --start {start} --nice 0 --linger 1s --real-network '
-             f'--peers 80 --seed {seed} --client-rate 300 --out ring{i} --data disks{i}')
+             f'--peers {os.environ.get("PEERS", 80)} --seed {seed} --client-rate 300 --out ring{i} --data disks{i}')
     with open(f'ring{i}.log', 'w') as log:
         rings.append(subprocess.Popen([network, delayline, build, 'host', scenario, *flags.split()], stdout=log, stderr=log))
 while not all('at=0s' in text(f'ring{i}.log') or ring.poll() is not None for i, ring in enumerate(rings)):
