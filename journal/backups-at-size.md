@@ -50,6 +50,22 @@ The first of the new runs at 100,000 still read every batch. Checking and sortin
 
 Four kills of `import --replace`, each with one peer or all, left an app that a last run made exactly the file.
 
+## A million keys, profiled
+
+On four cores of a busy machine, a million keys of 20 bytes took 66 s and 190 s of CPU: 45 in the command, and 36 in each peer. The steps below were added in turn, one run each.
+
+| Step | Wall, s | The command's CPU | A peer's CPU |
+|---|--:|--:|--:|
+| Before | 65.7 | 45 | 36 |
+| An app that was empty is not read back for other keys (8 s of the wall); notes of writes are not indented (1.6 s of CPU); tables end where heads and the index do (a peer's compactions, 7.9 s to 4.6) | 50.5 | 37 | 29 |
+| The command's heap may grow to 3.5 times what is live; no error is formatted for each empty author (1.1 s) | 44.3 | 27 | 27 |
+
+An import writes in order, so its tables should only ever be moved down. But a table that held the last heads and the first keys of the next space covered every head to come, and each compaction rewrote it and its neighbours.
+The bounds cost up to three more tables a flush. The larger heap costs the command about 25 MB.
+An import into an app that was empty no longer names keys that others write while it runs. `--replace` still does.
+
+What is left is spread thin. The command parses each line twice (5 s), sorts (5), seals and sends (10). A peer runs blocks (6), stores them (3), and flushes and compacts (7).
+
 ## Wrong guesses
 
 - We expected the unread batches to spare the voters. They save a round trip, but no CPU that we could measure: the write looks up the same absent keys. A voter reads 4 to 8 kB for each key, most likely because tables' filters do not fit its 20 MiB.

@@ -24,6 +24,18 @@ and one write in 20 unanswered. Such a key is `undecided` and fails the run; che
 A run of 10,240 real peers left one account of 6,366 requests undecided. We took that for a weak search. But one add's reply said that the account did not exist ([PY1](bugs/PY1-a-probes-yes-was-taken-for-a-vote.md)), so no order existed, and no search can rule out all orders of so many.
 With that one reply mended, the same search finds an order in 53 ms. Two rules now need no search: a write that is told that its own key is absent, for any key in the record, and an absent counter that nothing deletes. That run is now `broken`, with the request named.
 
+## Checking every key on many hosts
+
+The run of 40,000 peers judged 8% of its keys, since each checked write first waited for a sync of the lab's own record, and that would have slowed the figure under test. The sync serves only hosts that lose their power.
+`--steady-power` leaves it out. One host of 80 peers, with the requests a second that each of that run's hosts had, ran for 60 s each way:
+
+| | Keys judged | Result file | A request's CPU in the clients |
+|---|--:|--:|--:|
+| A sample | 23% | 122 kB | 1.57 ms |
+| `--steady-power --max-ops 10000000` | 100% | 229 kB | 1.48 ms |
+
+That is about 14 bytes for each request more. The merge's memory at 40,000 peers was not measured.
+
 # Settling
 
 Counting a new offer as churn can hide a ring that never rests: one run of `partition.json` settled in 46 s by that

@@ -13,6 +13,7 @@
 **Fix.** A whole checkpoint now takes its outline's place. A client that is still in use after a minute asks a peer for it, and remembers it for later runs.
 
 **What is left.** The keys do not fit in a file of 50 kB: 10,000 take 320 kB before encoding. With prefixes short enough to fit, a peer could grind a key like an honest one's, and have itself revoked.
+A filter that is salted after the revocations could not be ground. At one false hit in 4,096 it takes 23 kB in the file, which passes 50 kB after five changes of council, and a device would shun some honest peers. It was not built.
 Fetching at once would cost volunteers 200 to 500 kB for every brief visit to a page. It would not close the hole either, since the first peer that the device asks may be a revoked one.
 
 **Tests.** `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` was marked. `TestADeviceThatStaysLearnsWhomItsOutlinesCheckpointRevoked` and `TestNoOtherCheckpointTakesAnOutlinesPlace` came with the fix.

@@ -16,6 +16,9 @@ import (
 // maxArrived stands for a socket's buffer.
 const maxArrived = 4096
 
+// fewHeld are cheaper to move up than to allocate again.
+const fewHeld = 32
+
 // grain is the shortest wait that is worth a sleep. On a real network most packets wait only for their own time on the uplink,
 // and sleeping for that would wake a peer twice for each.
 const grain = 2 * time.Millisecond
@@ -45,6 +48,8 @@ type delayingConn struct {
 	// held is in order of due, and the timer is set for armed.
 	held  []held
 	armed time.Time
+	// spare is the buffer of the packet last read.
+	spare []byte
 }
 
 type held struct {
@@ -83,10 +88,10 @@ func (c *delayingConn) holdAll() {
 		if err != nil {
 			return
 		}
-		p.data = slices.Clone(p.data)
 		now := time.Now()
 		c.holding.Lock()
 		if len(c.held) < maxArrived || c.held[maxArrived-1].due.After(now) {
+			p.data, c.spare = append(c.spare[:0], p.data...), nil
 			c.hold(held{packet: p, due: now.Add(coarsen(wait))})
 			c.arm()
 		}
@@ -109,29 +114,33 @@ func (c *delayingConn) arm() {
 	}
 }
 
-// take gives a packet that has come all the way, or sets the timer for the next.
-func (c *delayingConn) take() (held, bool) {
+// take reads a packet that has come all the way, or sets the timer for the next.
+func (c *delayingConn) take(into []byte) (size int, from netip.AddrPort, ok bool) {
 	c.holding.Lock()
 	defer c.holding.Unlock()
 	for now := time.Now(); len(c.held) > 0 && !c.held[0].due.After(now); {
 		h := c.held[0]
-		c.held[0], c.held, c.armed = held{}, c.held[1:], time.Time{}
+		if c.held[0], c.armed = (held{}), (time.Time{}); len(c.held) > fewHeld {
+			c.held = c.held[1:]
+		} else { // most often, and then it keeps its room
+			c.held = slices.Delete(c.held, 0, 1)
+		}
 		if h.landed {
-			return h, true
+			c.due, c.spare = h.due, h.data
+			return copy(into, h.data), h.from, true
 		}
 		if wait, ok := c.land(&h.packet); ok {
 			c.hold(held{packet: h.packet, due: h.due.Add(wait), landed: true})
 		}
 	}
 	c.arm()
-	return held{}, false
+	return 0, from, false
 }
 
 func (c *delayingConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	for {
-		if h, ok := c.take(); ok {
-			c.due = h.due
-			return copy(into, h.data), h.from, nil
+		if size, from, ok := c.take(into); ok {
+			return size, from, nil
 		}
 		select {
 		case <-c.bell:
