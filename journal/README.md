@@ -22,6 +22,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Slow is not dead](slow-is-not-dead.md)
 - [The overlay's share of a cut](healing.md)
 - [The burst after a cut](burst-after-a-cut.md)
+- [Upheaval](upheaval.md)
 - [The blows that a ring must bear](blows.md)
 
 ## Transactions and reads

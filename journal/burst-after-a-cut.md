@@ -1,6 +1,7 @@
 # The burst after a cut
 
 **The burst has no one cause, and the goal of 5 s is still missed where CPU is short.** The long tails after it were single arcs with [starved coordinators](pulse.md).
+A later look found [why these changes showed so little](upheaval.md).
 
 ## What it consists of
 

@@ -90,7 +90,7 @@ every 50 ms, or every 250 ms while the coordinator is still proposing, with at m
 
 ### The retry budget
 
-It turns *thrifty* while more than two arcs have late requests and over an eighth of its requests are late, which one failover or a storm does not cause.
+It turns *thrifty* while more than two arcs have late requests and over an eighth of its requests are late, which one failover or a storm does not cause, and in an [upheaval](upheaval.md).
 It then earns far fewer retries, sends each to one voter, and looks an arc up again only if no voter has shown life. A first sending is always free.
 With the budget empty, a retry is put off until its next turn, or until an arc whose every voter was asked in vain answers again.
 

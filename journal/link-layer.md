@@ -61,7 +61,7 @@ The manual has the idea. These are the finer rules and limits, as they stood aft
 |---|---|
 | Usually | UDP. A first request leaves with the handshake; other messages wait one round trip for it |
 | Has never answered over UDP, after about 300 ms | TCP. UDP is tried again every 7 s. A new client dials after 20 ms, and stops if any peer answers. Its lookups go with the handshake, as a page's do. A write also takes a relay until the coordinator's connection opens |
-| Has stopped answering | a TCP connection is dialled, whose refusal shows a crash. After 2 s messages take it, if it opened. Otherwise they are dropped |
+| Has stopped answering | a peer dials one TCP connection, whose refusal shows a crash. A client dials only if nobody has answered for 2 s. After 2 s messages take it, if it opened. Otherwise they are dropped |
 | Gets small packets and loses large ones, four times running | TCP, to the newest address, for messages of over 448 bytes. A full packet is tried every 7 s. The other end is told, so that a phone connects; a client then takes TCP for 10 minutes, and the reply that showed it is lost |
 | Is under 2 ms away, as on one machine or network | TCP, which costs less there. While all that a peer sends to are that near, it probes no uplink and uses no carriers |
 | Is known only by its address | TCP |
