@@ -37,6 +37,9 @@ func (s *Server) followerRead(from host.Sender, read *wire.Read) {
 		if now-s.Terms.LastProposal() < secondingGap {
 			gap = secondingGap
 		}
+		if !s.Down(s.Terms.Coordinator()) { // each round costs as much as one of its own, when there is least to spare
+			gap = max(gap, min(s.Terms.LoopLag(), s.Terms.Timeout()/2))
+		}
 		s.Host.After(g.sent+gap-now, s.sendFollowerReads)
 	}
 }
