@@ -125,7 +125,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 		if !joins(f.entries, &w.entry) {
 			bytes += headerBytes(&w.entry)
 		}
-		f.full = f.full || p.BlockBytes > 0 && f.bytes > 0 && f.bytes+bytes > p.BlockBytes || !f.fits(w, bytes)
+		f.full = f.full || passes(p.BlockBytes, f.bytes, bytes) || passes(p.HeldBytes, f.held, w.held) || !f.fits(w, bytes)
 		if f.full {
 			break
 		}
@@ -141,6 +141,9 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 	l.ahead = min(max(f.bytes+f.held-end, 0), MaxBatch*turn/4)
 	return true
 }
+
+// passes reports whether more bytes would take a block past a limit, if one is set. The first always go in.
+func passes(limit, has, more int) bool { return limit > 0 && has > 0 && more > 0 && has+more > limit }
 
 // turnBytes lets every lane into every block. With a block for each in turn, a light app would wait for all the heavy ones.
 func (p *Pool) turnBytes() int {
