@@ -19,6 +19,8 @@ No run showed a lost write. One reply in run 3 was wrong, by a [bug that is now 
    That takes 96 hosts. 40,000 peers are tried only if this passes.
 6. `serves` and `settles` held there. So: how does the main job run on 40,000 peers in 1,024 arcs? Does anything that 256 arcs did not show appear in the start, the storm or the cut?
    It needs 250 hosts, which must be packed as in runs 3 and 4, so we expect the healing to fill them. The whole of `target.json` would take over 500 core-hours and 469 are left, so it is `target-280s`.
+7. The entries' table was what grew, and is now bounded. Peers pace themselves through a healing, roles move less, and a transfer is a trip shorter. Does the packing of runs 3 and 4 now keep every promise?
+   And does the whole of `target.json` run on many hosts at all, with its warm-up of 40 s and the stewards' recovery, which the simulator lacks? 10,240 peers on 64 hosts are the step below 40,000.
 
 ## Every run
 
