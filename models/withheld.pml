@@ -9,6 +9,7 @@
  * ANY_STEP        a resolution may withhold values too
  * WAITS           a withheld vote that needs its values is told to wait, which puts a request off for nothing
  * BEFORE_LAPSING  its checks are judged before an overdue key has lapsed
+ * TAKES_BACK      a withheld vote may take a yes back, and frees only as much room as its stubs would take
  */
 
 #define NONE 0
@@ -19,7 +20,7 @@
 
 /* The key's version, the version that each edit checks, and which edit has each arc's lock, plus 1. */
 byte version = 1, checks[2], locked[2], votes[4];
-bool overdue, stubStored, stubKept;
+bool overdue, stubStored, stubKept, roomKept;
 
 #define HOLDS(t, arc, v) (arc == 1 || checks[t] == (v))
 #define WHOLE(t, arc) (locked[arc] -> WAIT : (HOLDS(t, arc, (overdue -> 0 : version)) -> YES : NO))
@@ -71,12 +72,22 @@ inline resolve(t, arc) {
 	locked[arc] = 0
 }
 
+/* A vote that carries its signer's retraction. */
+inline takeBack(t, arc) {
+#ifdef TAKES_BACK
+	if :: roomKept = true :: skip fi;
+#endif
+	VOTE(t, arc) = NO;
+	locked[arc] = 0
+}
+
 inline step(t, arc) {
 	if
 	:: VOTE(t, arc) == NONE -> vote(t, arc)
 	:: locked[arc] == t + 1 && VOTE(t, 1 - arc) != NONE -> resolve(t, arc)
+	:: locked[arc] == t + 1 && VOTE(t, 1 - arc) == NONE -> takeBack(t, arc)
 	fi;
-	assert(!stubStored && !stubKept)
+	assert(!stubStored && !stubKept && !roomKept)
 }
 
 active proctype world() {

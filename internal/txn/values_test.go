@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -165,4 +166,21 @@ func TestNobodyCanWithholdAValueThatIsNeeded(t *testing.T) {
 	}
 	a.resolve(edit, yes)
 	require.Len(t, a.read(get(x)).Value, 2000)
+}
+
+// A new coordinator is sent the vote again, and the retraction joins it in the queue. Fill compares its block with the voters' run.
+func TestAVoteThatTakesAYesBackFreesAllTheRoomThatItReserved(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	edit := lock(checking(a.request(put(x, megabyte[:2000]), put(y, "v")), x, 0))
+	a.expect(wire.VerdictYes, edit.Txn)
+
+	light := edit.showing(a.Vote(edit.Txn), edit.secrets[0])
+	light.Signed.Txns = []wire.Txn{*edit.Withholding()}
+	assert.ErrorIs(t, a.check(light), txn.ErrWithheld, "a lying coordinator would leave the room reserved for good")
+
+	pool := txn.NewPool()
+	require.NoError(t, pool.Add(a.Vote(edit.Txn), 0))
+	require.NoError(t, pool.Add(edit.retraction(), 0))
+	pool.Keep(func(ticket wire.Ticket) bool { return ticket.Step == wire.StepVote })
+	require.True(t, txn.TakenBack(resultOf(a.Fill(pool, 0)[0])))
 }

@@ -48,7 +48,7 @@ func validApart(op *wire.Op, mayWithhold bool) bool {
 	return op.Apart == 0
 }
 
-// lacksValues comes before a vote first changes anything that might lead to a yes.
+// lacksValues comes before a vote first changes anything that might lead to a yes, or takes one back.
 func (p *part) lacksValues() bool {
 	p.needsValues = true
 	return p.txn.Has(wire.Withheld)

@@ -53,6 +53,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 
 		// No stub is taken for a value.
 		{"a vote has the values that it needs", "txn/withheld.go", "p.txn.Has(wire.Withheld)", alwaysFalse, "TestNobodyCanWithholdAValueThatIsNeeded"},
+		{"so has one that takes a yes back", "txn/part.go", "p.countYeses() > 0", alwaysFalse, "TestAVoteThatTakesAYesBackFreesAllTheRoomThatItReserved"},
 		{"only a vote withholds any", "txn/admit.go", "inBlock && entry.Step == wire.StepVote", alwaysTrue, "TestNobodyCanWithholdAValueThatIsNeeded"},
 
 		// Transactions are isolated.
