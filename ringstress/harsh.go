@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -439,6 +440,11 @@ func doubles(t *trial) {
 	}
 	stop()
 	t.filter()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.alarms = slices.DeleteFunc(t.alarms, func(line string) bool { // its double can have a rival block certified in its own term
+		return strings.Contains(line, "no voter may sign") && slices.ContainsFunc(t.forgetful, func(p *peer) bool { return strings.HasPrefix(line, fmt.Sprint(p, " ")) })
+	})
 }
 
 // readdress gives a host a new address, as a new lease or another network would.

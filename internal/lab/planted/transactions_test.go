@@ -115,14 +115,14 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 
 		// Only what a card allows is done, and that is bounded.
 		{"the signature holds", "txn/admit.go", "!g.trust.Holds(g.claims...)", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
-		{"the signature covers the transaction", "txn/admit.go", "!slices.Contains(entry.Signed.Bodies, bodies[i])", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
+		{"the signature covers the transaction", "txn/admit.go", "!covers(entry.Signed.Bodies, &bodies[i])", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
 		{"the card is checked", "txn/admit.go", "return reject(wire.ReasonDenied, \"%v\", err)", skipped, "TestAdmitKeepsADeviceToItsCard"},
 		{"the card is the app's", "txn/validate.go", "grant.Card.App != t.App", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
 		{"a reader does not write", "txn/validate.go", "device.ReadOnly", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
 		{"a device keeps to its groups", "txn/validate.go", "!slices.Contains(device.Groups, name.Group)", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
 		{"a block's work is bounded", "txn/block.go", "b.proposed && b.overfull()", alwaysFalse, "TestVotersRefuseABlockThatGoesOnTooLong"},
 		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start > blockWork", alwaysFalse, "TestOneStepDoesBoundedWork"},
-		{"a block's signatures are bounded", "txn/admit.go", "countTxns(entries) > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
+		{"a block's signatures are bounded", "txn/admit.go", "count > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
 		{"intents reserve room", "txn/intent.go", "p.reserveRoom(+1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
 	})
 }
