@@ -43,15 +43,25 @@ type sortedPage struct {
 	Values               contents
 }
 
-// fits says whether a page has the names of one state, with the values of another.
-func (p sortedPage) fits(names, values contents) bool {
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(key string) bool {
+// among gives a state's keys that the page could have, in its order.
+func (p sortedPage) among(state contents) []string {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(state)), func(key string) bool {
 		return !strings.HasPrefix(key, p.Prefix) || p.After != "" && (key == p.After || key > p.After == p.Reverse)
 	})
 	if p.Reverse {
 		slices.Reverse(keys)
 	}
-	keys = slices.DeleteFunc(keys[:min(len(keys), p.Limit)], func(key string) bool { return values[key] == 0 })
+	return keys
+}
+
+// fits says whether a page has all the keys and values of one state, up to its limit, or to where an earlier state's names ended it.
+func (p sortedPage) fits(names, values contents) bool {
+	keys := p.among(values)
+	if earlier := p.among(names); len(earlier) > p.Limit {
+		last := earlier[p.Limit-1]
+		keys = slices.DeleteFunc(keys, func(key string) bool { return key != last && key > last != p.Reverse })
+	}
+	keys = keys[:min(len(keys), p.Limit)]
 	return slices.Equal(keys, p.Keys) && !slices.ContainsFunc(keys, func(key string) bool { return values[key] != p.Values[key] })
 }
 
