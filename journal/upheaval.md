@@ -19,7 +19,7 @@ That is 640 peers in 16 arcs, whose calm takes two thirds of the cores. The mode
 
 ## The rule
 
-A peer that has lost 16 of its 96 neighbours within two minutes is in an *upheaval*, until 15 s after they are back, or for an hour. No storm of 5% does that, and no ring of under about 50 peers.
+A peer that has lost 16 of its 96 neighbours within two minutes is in an *upheaval*, until 35 s after they are back, or for an hour. No storm of 5% does that, and no ring of under about 50 peers.
 
 | Who | In an upheaval |
 |---|---|

@@ -85,7 +85,7 @@ func TestACutIsAnUpheavalUntilSoonAfterItHealsAndAStormIsNone(t *testing.T) {
 	heal()
 	w.Run(10 * time.Second)
 	require.Equal(t, len(w.peers), shaken())
-	w.Run(35 * time.Second)
+	w.Run(55 * time.Second)
 	require.Zero(t, shaken())
 	for _, p := range w.draw(0.05) {
 		p.PowerOff()

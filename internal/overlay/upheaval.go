@@ -8,8 +8,8 @@ import "time"
 const (
 	// upheavalLosses is a sixth of the neighbours, which no storm takes. A small ring has too few to lose.
 	upheavalLosses = neighboursPerSide / 3
-	// An upheaval outlasts them by upheavalLasts, in which what waited is done.
-	upheavalLasts = 15 * time.Second
+	// An upheaval outlasts them by upheavalLasts, in which what waited is done, and returned voters get their seats back.
+	upheavalLasts = 35 * time.Second
 )
 
 // Upheaval reports whether much of the ring is out of reach, or has just come back. Whatever can wait should then be slow.

@@ -183,18 +183,17 @@ func (a *arcState) askWatched(lookBegan time.Duration) (next time.Duration) {
 	return next
 }
 
-// heldBack is how long a question still waits in an upheaval, unless a seat does. Every voter would ask every peer that
-// returns at once, and again each second until it has caught up.
+// heldBack is how long a question to a peer that is away, or has just returned, still waits in an upheaval, unless a seat does.
+// Every voter would ask every such peer at once, and again each second until it has caught up.
 func (a *arcState) heldBack(w *watch) time.Duration {
-	if !a.overlay.Upheaval() || a.vacancy.on && !a.cutOff || a.rollCall.on {
+	since, up := a.host.Elapsed()-w.asked, a.overlay.UpFor(w.ID)
+	if !a.overlay.Upheaval() || up > answerLasts || a.vacancy.on && !a.cutOff || a.rollCall.on {
 		return 0
 	}
-	wait := maxAskGap/2 + maxAskGap*time.Duration(a.self[0]^w.ID[0])/256
-	since := a.host.Elapsed() - w.asked
-	if up := a.overlay.UpFor(w.ID); up > 0 {
+	if up > 0 {
 		since = min(since, up)
 	}
-	return wait - since
+	return maxAskGap/2 + maxAskGap*time.Duration(a.self[0]^w.ID[0])/256 - since
 }
 
 func (a *arcState) ask(w *watch) {
