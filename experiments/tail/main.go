@@ -19,6 +19,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/spent"
 )
 
+const slowRead = 550 * time.Millisecond
+
 var phases = [...]string{"client", "finding", "attempts", "other arc", "voters", "way", "queue", "rounds"}
 
 type write struct {
@@ -54,6 +56,17 @@ func main() {
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		row(kind, kinds[kind], slow, 100/float64(len(all)))
 	}
+	reads, late := 0, 0
+	for _, second := range r.Seconds {
+		if second.Class == record.Read && r.Scenario.Streams[second.Stream].Apart == "" && inStorm(r, time.Duration(second.At)*time.Second) {
+			for wait, count := range second.Waits {
+				if reads += count; wait > slowRead {
+					late += count
+				}
+			}
+		}
+	}
+	fmt.Printf("%.2f%% of %d reads took over %v\n", 100*float64(late)/float64(max(reads, 1)), reads, slowRead)
 	if os.Getenv("LIST") != "" {
 		slices.SortFunc(all, func(a, b write) int { return cmp.Or(record.CompareArcs(a.Arc, b.Arc), cmp.Compare(a.Due, b.Due)) })
 		for _, w := range all {
