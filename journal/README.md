@@ -164,6 +164,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Where ec1a25e stands on the nine scenarios](baseline.md)
 - [The steps together, and where they stop](the-number.md)
 - [Where the slowest waits go](critical-paths.md)
+- [The slowest writes, by cause](slowest-writes.md)
 - [Throughput and overload](throughput.md)
 - [CPU for each peer](cpu-per-peer.md)
 - [Fewer bytes](fewer-bytes.md)

@@ -61,7 +61,7 @@ Seed 62, in ms. The last column weighs first contacts at the target's 11% of all
 | [Each has two of its own, and one of the other's](../experiments/first-contacts/shared-near-entries.patch) | 441; 784 | 770 |
 | [Each has only two of its own](../experiments/first-contacts/pairs-of-entries.patch) | 447; 755 | 777 |
 
-A door answers all its questions at once, so the first patch gains pages nothing. The second loses in the tail what it gains at the median, and Chromium holds a fourth door back for 73 ms. Neither was taken. They apply to the commit before glances were deleted.
+A door answers all its questions at once, so the first patch gains pages nothing. The second loses in the tail what it gains at the median, and Chromium holds a fourth door back for 73 ms. Neither was taken then, but [a form of the second was later](slowest-writes.md#what-was-built). They apply to the commit before glances were deleted.
 
 ## What could be deleted
 

@@ -10,6 +10,8 @@
 
 **Cause.** Each round of the wait for a lull stands behind intents for up to 0.9 s, and the read gives up only once rounds have shown both arcs changing. It then probes both arcs, and only then locks.
 
+In the test, the read gives up after 3.4 s. Later reads go straight to locks, and still take 1.6 and 2.0 s. So no rule for giving up meets its 2 s while the lull lasts a second.
+
 **Not tried.** Probing during the last round, or giving up at half of the timeout with a round still open.
 
 **Test.** `TestAFirstReadOfTwoBusyArcsLeavesMostOfItsTime` is marked.

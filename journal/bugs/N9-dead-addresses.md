@@ -8,4 +8,4 @@
 
 **Tests.** `TestABusyClientFollowsPeersThatMoveOneByOne`, `TestNewFilesAreGivenLiveAddresses`.
 
-**Cost.** One lookup a minute for each arc in use. A steward whose every remembered peer has moved needs `--via`.
+**Cost.** One lookup a minute for each arc in use, and now for eight at most. A steward whose every remembered peer has moved needs `--via`.
