@@ -1,13 +1,14 @@
 # R1042: a flood rests honest helpers
 
-**Open.** A flooded arc whose voters all have slow uplinks sometimes runs at half speed for some seconds.
+**Open.** A flooded arc whose voters all have slow uplinks can run a quarter slower for some seconds.
 
-**In full.** An arc that is flooded with small writes, and whose voters all have slow uplinks, now and then saves only about half of what it could for some seconds. Nothing saved is lost.
+**In full.** An arc that is flooded with small writes, and whose voters all have slow uplinks, now and then saves only about three quarters of what it could for some seconds. Nothing saved is lost.
 
 **Concerns** apps.
 
 **Since** helpers gave way to shards and [one window](../overload-feedback.md) sizes blocks, both causes below are gone, and their figures are history.
 On some seeds the rate still swings, for a reason that is not traced. The marked test tries 24 seeds.
+With [headway](../headway.md), the worst 10 s of eight seeds saved 71 to 92% of that seed's best, or 95 to 116 a second. The test asks for 90%. It swings as much with no standbys, so their catching up is not the cause.
 
 **Cause.** There were two, and one hitch on full uplinks sets off both.
 

@@ -21,4 +21,6 @@ Seed 1 collapses on 3 Mbit/s at 300: 13 transfers a second are saved in the floo
 
 Those runs were before [overload's loops](../overload-feedback.md) were broken. The other app is still slow afterwards on some seeds, and the test now checks only that time.
 
+With [headway](../headway.md), five seeds of six still fail on 2 Mbit/s, and three of those save under 10 transfers a second in the flood. There, shards fill the three uplinks that both arcs share, and seconds in which clients send almost nothing alternate with seconds in which their calls time out.
+
 **Test.** `TestALedgersFloodOnSlowLinesEndsWithItsCause`, marked. It tries 2 Mbit/s first, since any change of timing can let all its seeds pass on 3. Since the [signer's word](../signers-word.md) made a transfer cheaper, all 24 runs pass at 300 a second, so it offers 450, where seeds 1, 4604 and 4605 fail.
