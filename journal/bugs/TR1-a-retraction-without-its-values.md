@@ -24,4 +24,4 @@ What worked was a build that writes the arc's state out at the error, and again 
 
 **Fix.** A vote that takes a yes back needs its values. `models/withheld.pml` had no retraction, and now has.
 
-**Test.** `TestAVoteThatTakesAYesBackFreesAllTheRoomThatItReserved` fails without the fix, by the same two bytes as the real arc.
+**Test.** `TestAVoteThatTakesAYesBackFreesAllTheRoomThatItReserved` fails without the fix, by the same two bytes as the real arc. `TestVotersRunEveryBlockAsItsCoordinatorDid` looks for its kin with drawn steps: it finds TR1 at once, and nothing else in 700 seeds.
