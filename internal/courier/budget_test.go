@@ -154,6 +154,27 @@ func TestAClientRetriesOneVoterAtATimeOnceTwoPeersTellOfAnUpheaval(t *testing.T)
 	usual := sendings(0, time.Second)
 	require.Greater(t, usual, couriertest.Voters)
 	require.Equal(t, usual, sendings(1, time.Second), "one may be lying")
-	require.LessOrEqual(t, sendings(2, time.Second), 4)
+	require.Less(t, sendings(2, time.Second), couriertest.Voters)
 	require.Equal(t, usual, sendings(2, 11*time.Second))
+}
+
+// The first few after the coordinator may be behind the same cut.
+func TestAThriftyClientsRetriesGoRoundAllTheVoters(t *testing.T) {
+	w := warmWorld(t)
+	c := w.At(low)
+	w.silence(c, true)
+	for range couriertest.Voters {
+		c.Peers[0].Say(&wire.Upheaval{})
+		c.Peers[1].Say(&wire.Upheaval{})
+		w.Run(time.Second)
+		w.After(2*time.Second, w.read(low).Cancel)
+		w.Run(3 * time.Second)
+	}
+	asked := map[wire.Key]bool{}
+	for _, sent := range w.Sent {
+		if _, isRead := sent.Message.(*wire.Read); isRead {
+			asked[sent.To.ID] = true
+		}
+	}
+	require.Len(t, asked, couriertest.Voters)
 }

@@ -44,9 +44,6 @@ func (c *Courier) patience(k kind, own host.Pace) time.Duration {
 			wait = hop * (roundTrips[k] + 1)
 		}
 	}
-	if c.thrifty() { // a pace that was learnt in the cut says nothing of its healing
-		wait = max(wait, eagerWait)
-	}
 	return min(max(wait, leastWait[k]), longestWait)
 }
 
