@@ -61,8 +61,21 @@ On four cores of a busy machine, a million keys of 20 bytes took 66 s and 190 s 
 | The command's heap may grow to 3.5 times what is live; no error is formatted for each empty author (1.1 s) | 44.3 | 27 | 27 |
 
 An import writes in order, so its tables should only ever be moved down. But a table that held the last heads and the first keys of the next space covered every head to come, and each compaction rewrote it and its neighbours.
-The bounds cost up to three more tables a flush. The larger heap costs the command about 25 MB.
+The bounds cost up to three more tables a flush.
 An import into an app that was empty no longer names keys that others write while it runs. `--replace` still does.
+
+A heap that grows by a factor also multiplied the differences between sizes, to 14 and 17%. So both commands now keep 24 MB that they never touch, which spares as much CPU and costs about 35 MB.
+With that, and with the voters' own gains of the same day:
+
+| Keys, and bytes of each value | Import, s; MB | Export, s; MB |
+|---|---|---|
+| 1,000,000 of 20, before | 64.9; 75 | 23.2; 65 |
+| 1,000,000 of 20 | 42.6; 111 | 19.8; 103 |
+| 100,000 of 20 | 4.4; 103 | 2.0; 101 |
+| 200,000 of 1,000 | 17.7; 109 | 16.6; 106 |
+| 20,000 of 1,000 | 2.0; 98 | 1.5; 102 |
+
+Other runs of the million took 46.6 and 46.9 s. In one that was profiled, the import and its peers had 122 s of CPU, and other programs about a third of the four cores. On two cores it cannot take under 57 s.
 
 What is left is spread thin. The command parses each line twice (5 s), sorts (5), seals and sends (10). A peer runs blocks (6), stores them (3), and flushes and compacts (7).
 

@@ -35,6 +35,7 @@ The 112 scripts that showed bugs in version 0.4 ran once, on 1671ac6c, which lac
 
 The scripts of V40 to V47 ran three times each, and passed but for one run of V40. There the payment was not made at all. In 18 more runs that logged its reply, one did the same:
 the gateway was killed between a reply and erasing its note, so its successor took the app's own repeat for a library's resend, and answered `OUTCOME_UNKNOWN`. The script does not read that reply. Nothing applied twice, and nothing confirmed was lost.
+That is the safe side of a race which cannot be closed, since a reply and its note cannot go in one step. Erasing the note first would let a crash apply a resend twice. A script whose app reads that reply, and then reads and repeats as the manual says, passed 6 runs of 6.
 A removed member's name was refused, and a page's retry loop froze nothing, three times each.
 
 ## Trials

@@ -51,7 +51,15 @@ The aim for the lab's two rows together was 5%. With its own delays it misses th
 - The lab gives each peer one thread, where the product takes every core once it uses 40% of one. At 2,560 peers a hot arc's coordinator used 633 ms a second and stalled for 23% of the time, on a host that lost only 2% to others.
   `--fit-threads` runs the product's rule. It is off so that runs can be compared with earlier ones, and its gain was not measured.
 
-Not done: the simulator still charges a web page what it charges any client, and gives an old ring no spares.
+The simulator charges a page what Chromium pays to dial (`sim/door.go`). Not done: an old ring begins with no spares and empty directories, so its first copies and lookups cost more than they would.
+
+Measured again on 80 peers at the defaults, with `experiments/cost/compare.py` and `--real-network`, once each:
+
+| % of a peer's CPU | Before | With no allocation for a held packet |
+|---|---|---|
+| Measuring, with the voters' reports of strain | 0.33 | 0.30 |
+| The lab's network and disk, without the product's own system calls | 4.5 | 4.2 |
+| The lab's samples, most of it the watcher of pauses | 1.3 | 1.1 |
 
 ## The hottest account
 

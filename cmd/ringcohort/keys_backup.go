@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +34,7 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	defer runtime.KeepAlive(make([]byte, slackBytes))
 	return c.withApp(func(app *ringcohort.App) error {
 		client.WithRecords(app)
 		return c.connect(app, func(client *ringcohort.Client) error {
@@ -182,11 +183,12 @@ type importCommand struct {
 	Unreadable bool `help:"With --replace, also delete keys that the app file cannot read."`
 }
 
-// importGCPercent trades some megabytes for CPU, since an import keeps little and drops much. See journal/backups-at-size.md.
-const importGCPercent = 250
+// slackBytes are never touched, and let that much more garbage wait. An import or export keeps little and drops much, so it would
+// otherwise spend a fifth of its CPU on collecting. See journal/backups-at-size.md.
+const slackBytes = 24 << 20
 
 func (c *importCommand) Run(ctx context.Context) error {
-	debug.SetGCPercent(importGCPercent)
+	defer runtime.KeepAlive(make([]byte, slackBytes))
 	return c.withRecords(func(client *ringcohort.Client) error {
 		// A read of a terminal or a pipe heeds no interrupt, so it goes through one of our own.
 		file, input := io.Pipe()
