@@ -36,6 +36,17 @@ For the storm, lines had 100 Mbit/s, 80 ms and 1% loss. The coordinator, two mor
 - The arc changed epoch seven times: three for voters, and four as the dead standbys lost their places one by one. At each, a copy under way asks again for what it lacks, and its count of bytes starts again.
 - `health` named a full uplink, and later a starved host, during the load.
 
+## The second run
+
+The build was 0d7aa314, on other hosts and with packets of 1,500 bytes. The load ran for eight minutes, to 2.5 GB.
+
+| The load | Records a second | Tries that timed out | The slowest write, s | The worst 10 s, writes |
+|---|--:|--:|--:|--:|
+| Before the fix | 2,421 | 2.3% | 56 | 0 |
+| After it | 3,043 | 0.24% | 8.2 | 407 |
+
+The stalls are gone, but a bulk load on slow machines still has writes that need a second try. The first row includes the restart, and the hosts differ, so the rates say little.
+
 ## Wrong guess
 
 That the stall came from slow voters falling ever further behind, while terms churned. Term 137 was only about six changes, and the cause was the size of blocks.
