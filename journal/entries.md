@@ -160,7 +160,7 @@ A page's write goes by its entry's relay while the coordinator's door opens.
 
 ### The table
 
-The three public voters nearest an arc's centre each *post* who coordinates it, signed, and again every hour. A change waits a quarter of a second for each arc in the ring.
+The three public voters nearest an arc's centre each *post* who coordinates it, signed, and again every hour. A change waits a quarter of a second for each arc in the ring, or a sixteenth of that after a coordinator's death.
 Every 5 s, or twice a second in its first half minute, an entry asks one of three partners which posts are new, and fetches those that it lacks.
 
 For each arc's width of the ring it keeps the five posts whose signers' cards lie nearest the centre.

@@ -34,7 +34,7 @@ Real runs now print each host's commonest messages every 10 s, from a sample of 
 | The first turns are twice as quick, and begin sooner | The target's preload begins 10 s after the start, and a lookup with no table is a search | 1,024 entries have their tables in 7 s, not 14 |
 | A page's signatures are checked together | | 272 ms of CPU to about 130, for 3,072 posts |
 
-A peer still posts at once when it first starts, or when it finds itself the nearest live public voter and has no post.
+A peer still posts at once when it first starts, or when it finds itself the nearest live public voter and has no post. A dead coordinator's heir waits a sixteenth of the time, unless the ring is cut.
 
 `ringlab sim experiments/many-arcs/cut.json --load 0.1`, one run each, before the last two rows. A peer's kB/s:
 
@@ -44,7 +44,19 @@ A peer still posts at once when it first starts, or when it finds itself the nea
 | All but copies: calm; healing; the 50 s after; once the traffic has ended | 6.9; 79; 23.8; 13.5 | 6.7; 72; 14.9; 7.4 |
 | p99 in those 50 s, ms: all writes; first writes; first reads | 805; 1,100; 567 | 805; 1,080; 571 |
 
-**The price is a stale table.** Among 1,024 arcs it may name a former or dead coordinator for five minutes, where it took about one. That costs a first read one trip between peers, if its entry has not seen the arc lately, and a shortcut half of one.
+**The price is a stale table.** Among 1,024 arcs it may name a former coordinator for five minutes, where it took about one. That costs a first read one trip between peers, if its entry has not seen the arc lately, and a shortcut half of one.
+We ran the old gossip and the new in one build, once each. The simulator's work takes no time here, so these show the price and none of the gain. Each is a storm's p99, in ms:
+
+| `ringlab sim` | | All writes | Transfers | First writes | First reads |
+|---|---|--:|--:|--:|--:|
+| `scenarios/large/target-arcs.json --load 0.1 --seed 9401` | old | 797 | 664 | 1,100 | 591 |
+| | new, with no haste for the dead | 808 | 742 | 1,130 | 582 |
+| `experiments/many-arcs/storm.json --load 0.2 --seed 9402` | old | 744 | 635 | 908 | 661 |
+| | new, with no haste for the dead | 748 | 654 | 948 | 648 |
+| | **new** | 746 | 631 | 989 | 690 |
+| | new, but sights last a minute | 745 | 629 | 958 | 700 |
+
+First writes' p99 was 30 to 80 ms worse in every such run. It rests on about 20 requests, and we did not find the cause. Hastening new posters too changed nothing.
 
 | Option | Why not |
 |---|---|

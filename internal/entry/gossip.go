@@ -27,6 +27,8 @@ const (
 	swapTurns, fillSwapTurns = 64, 16
 	// A change waits for lagPerArc times the number of arcs.
 	lagPerArc = 250 * time.Millisecond
+	// A dead coordinator passes nothing on, so its heir is posted sooner. Few die at once but in a cut, which has shown by then.
+	deadHaste = 16
 	// maxMisses is how many questions a partner may leave unanswered.
 	maxMisses = 2
 	// maxPages is more than any true table has.
@@ -118,7 +120,11 @@ func (g *gossip) post() {
 	}
 	within := func(gap time.Duration) bool { return last.Made <= post.Made && post.Made < last.Made.Add(gap) } // its clock may go back
 	urgent := last.Leads == nil && (nearest || g.filling())                                                    // the tables may name no live voter of its arc
-	due := !same && (urgent || now-g.trueAt >= g.lag()) || last.Leads != nil && !within(renewEvery)
+	lag := g.lag()
+	if !g.Overlay.Upheaval() && slices.ContainsFunc(last.Leads, func(l wire.Lead) bool { return g.Overlay.Down(l.Coordinator.ID) }) {
+		lag /= deadHaste
+	}
+	due := !same && (urgent || now-g.trueAt >= lag) || last.Leads != nil && !within(renewEvery)
 	if due && !within(postGap) {
 		g.own, g.trueAt = &wire.SignedPost{Post: post, Signature: g.Signer.Sign(g.Trust.Digest(purposePost, &post))}, now
 		g.table.take(g.own, post.Made)

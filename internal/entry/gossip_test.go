@@ -110,6 +110,24 @@ func TestInALargeRingANewCoordinatorIsPostedLateAndShortcutsReachItMeanwhile(t *
 	require.Equal(t, r.Coordinator(to).ID(), directions(r, teller, to)[0].ID)
 }
 
+func TestADeadCoordinatorsHeirIsPostedSooner(t *testing.T) {
+	t.Parallel()
+	r := manyArcs(t)
+	r.Run(40 * time.Second)
+	app := r.NewApp("shop")
+	at := app.Position("k")
+	r.Coordinator(at).Kill()
+	require.NoError(t, app.Put("k", "v"))
+	heir, posted := r.Coordinator(at).ID(), false
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		if ask, is := m.(*wire.PostsAsk); is && ask.Own != nil {
+			posted = posted || slices.ContainsFunc(ask.Own.Post.Leads, func(l wire.Lead) bool { return l.Arc.Contains(at) && l.Coordinator.ID == heir })
+		}
+		return true
+	})
+	require.True(t, r.Await(15*time.Second, func() bool { return posted }))
+}
+
 func TestAnEntryWhosePartnersAllHidePostsFindsOthers(t *testing.T) {
 	t.Parallel()
 	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Settings: wire.DefaultSettings})
