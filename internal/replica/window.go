@@ -11,6 +11,7 @@ import (
 // proposal and a certificate for every voter. On an uplink with no room that would only lengthen a
 // queue, so the window narrows as blocks take longer than the fastest did. It stays open in a laden arc, beyond
 // a local network: fewer blocks would save little there, and be larger and slower, which would keep it narrow.
+// On a local network a slow block has waited for processors, which a small one beside it would only give more to do.
 
 // queueingStep is how much queueing takes one block off the window.
 const queueingStep = 15 * time.Millisecond
@@ -38,7 +39,11 @@ func (w *window) certified(took time.Duration) {
 
 func (w *window) staysOpen(laden bool) bool { return laden && w.least >= 2*leastGap }
 
-func (w *window) blocks(most int, laden bool) int {
+// blocks is told whether as much waits as the last two blocks held.
+func (w *window) blocks(most int, laden, worthwhile bool) int {
+	if w.least < leastGap && w.took.Mean > leastGap && !worthwhile {
+		return 1
+	}
 	if w.staysOpen(laden) {
 		return most
 	}
