@@ -181,6 +181,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Where a peer's and a client's CPU goes](cost-of-a-request.md)
 - [A peer's cost, again](cost-of-a-peer.md)
 - [Beside etcd: a slow state, and cheaper steps](beside-etcd.md)
+- [Beside etcd again: less work for each write](beside-etcd-again.md)
 - [Every change, by release](changes-by-release.md)
 - [Busy arcs: who leads them, and who sends their blocks](busy-arcs.md)
 - [Fewer sleeps](fewer-sleeps.md)

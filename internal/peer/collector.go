@@ -11,7 +11,7 @@ import (
 
 // Go collects once the heap has doubled. A peer that runs full blocks has little that lives and much that does not, and would
 // collect several times a second. So it may gather a second's garbage first, within a bound. A usual peer makes far less
-// than its heap in that time, and is left as it was. See journal/beside-etcd.md.
+// than its heap in that time, and is left as it was. See journal/beside-etcd-again.md.
 
 const (
 	collectEvery     = time.Second
