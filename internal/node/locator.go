@@ -239,7 +239,18 @@ func (lc *locator) lookUp(p ring.Position) {
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
-	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {
+	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) && lc.drawsLookup() {
 		lc.lookUp(position)
 	}
+}
+
+// Lineages are too short to wait for until their checkpoint is quickLineage old. At longLineage they have a megabyte, and the mean wait is 20 upkeeps.
+const quickLineage, longLineage = 36 * time.Hour, 720 * time.Hour
+
+// drawsLookup has a peer that few can ask, and that knows no cohort at its position, wait by lot: the longer the lineage,
+// the longer. Otherwise a whole ring's restart would have every resting phone fetch one at once.
+func (lc *locator) drawsLookup() bool {
+	age := min(lc.Host.Now().Sub(time.UnixMilli(int64(lc.Trust.Charter().Issued))), longLineage)
+	return age <= quickLineage || lc.overlay.Public() || lc.directory.At(identity.Position(&lc.Card)) != nil ||
+		lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil || lc.Host.Rand().Int64N(int64(age)) < int64(quickLineage)
 }
