@@ -56,7 +56,7 @@ type Config struct {
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that scans should pause.
 	Busy func() bool
-	// Lateness is how late this peer's timers have been. It may be nil.
+	// Lateness is how late this peer's timers, or its coordinators', have been. It may be nil.
 	Lateness func() time.Duration
 	// Awaits reports whether a seat in an arc waits for a peer's copy. It may be nil.
 	Awaits func(arc ring.Arc, peer wire.Key) bool
@@ -138,6 +138,9 @@ func (c *Copier) Receive(from host.Sender, m wire.Message) bool {
 func admits(source Source, peer wire.Key) bool {
 	return source.Cohort().Has(peer) || source.Admits(peer)
 }
+
+// Serving reports whether this peer keeps a snapshot for any copy.
+func (c *Copier) Serving() bool { return len(c.snapshots) > 0 }
 
 // Moved is the bytes of all the messages that copies have received and sent.
 func (c *Copier) Moved() (in, out uint64) { return c.bytesIn, c.bytesOut }

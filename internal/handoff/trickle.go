@@ -14,7 +14,7 @@ const (
 	quietTime = time.Minute
 	// trickleReadRate bounds the bytes a second that are read for a trickle. Little is sent of a bucket that the receiver nearly has.
 	trickleReadRate = 16 << 20
-	// Each strainLateness by which a holder's timers are late divides its trickle again, by up to maxStrain.
+	// Each strainLateness by which a holder or its coordinator is late divides its trickle again, by up to maxStrain.
 	strainLateness = 2 * time.Millisecond
 	maxStrain      = 8
 	// leastStrainingBytes is an arc whose whole copy costs a processor about a second.

@@ -36,7 +36,7 @@ func newVoter(t *testing.T, seat int) *voter {
 	v := &voter{Holder: rostertest.New(t, seat)}
 	v.machine = &pacemaker.Machine{
 		Uplink: &pacemaker.Uplink{Host: v.Host}, Lateness: func() time.Duration { return v.late }, Stopping: func() bool { return false },
-		Upheaval: func() bool { return v.upheaval },
+		Upheaval: func() bool { return v.upheaval }, Uploading: func() bool { return true },
 	}
 	v.Host = v.machine.Uplink
 	v.Pacemaker = pacemaker.New(pacemaker.Config{

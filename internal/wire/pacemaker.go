@@ -9,6 +9,8 @@ type Heartbeat struct {
 	Ask    bool
 	// Long, if it is set, is the size of the next message, which will take a while to arrive.
 	Long uint32
+	// LateMillis is how late a busy coordinator's timers have been.
+	LateMillis uint8
 }
 
 // RoomAsk is a coordinator's question whether a voter could carry the role.
