@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/local"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -24,7 +25,7 @@ func (c *Client) onLocal(ctx context.Context, name string, a arguments) iter.Seq
 		l = c.copies[a.Copy-1]
 	}
 	if l == nil {
-		return one(nil, txnjson.Errorf("unavailable", "the local copy is closed"))
+		return one(nil, local.ErrClosed)
 	}
 	switch name {
 	case "local.get":

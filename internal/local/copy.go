@@ -14,6 +14,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"time"
@@ -72,7 +73,8 @@ type Status struct {
 	Problem error
 }
 
-var errClosed = client.Errorf(client.CodeUnavailable, "the local copy is closed")
+// ErrClosed has a cause, so that nobody takes it for a ring that is out of reach.
+var ErrClosed error = &client.Error{Code: client.CodeUnavailable, Message: "the local copy is closed", Cause: errors.New("closed")}
 
 // Open needs no network. It takes the store over, even if it fails.
 func Open(ring Ring, place client.LocalPlace, store Store) (*Copy, error) {
@@ -114,7 +116,7 @@ func (c *Copy) update(decide func() (*event, error)) (uint64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.life.Err() != nil {
-		return 0, errClosed
+		return 0, ErrClosed
 	}
 	return c.log.update(decide)
 }

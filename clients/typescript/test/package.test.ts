@@ -56,6 +56,12 @@ test("a wrong file, or a ring that is out of reach, gives an error that says so"
     refused(other.device, UnreachableError, /^unavailable: .*the ring is out of reach/),
   ]);
 
+  const offline = await open(other.device, patient);
+  const copy = await offline.local("shop", { dir: other.dir });
+  await copy.close();
+  await assert.rejects(copy.get("{shop}milk"), { name: "RingcohortError", message: "unavailable: the local copy is closed" });
+  await offline.close();
+
   const path = join(ring.dir, "reader.json");
   ring.run("device", "--read-only", "--out", path, ...Array.from({ length: 1000 }, (_, i) => `--group=g${i}`));
   const reader = await open(readFileSync(path, "utf8"), patient);
