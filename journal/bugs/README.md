@@ -19,6 +19,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
+| [BL1](BL1-a-bulk-load-stopped-an-arc.md) | a bulk load could leave an arc with no answer for a minute | fixed | `TestABulkLoadGoesOnAtTheSlowerVotersPace` |
 | [BP1](BP1-gets-of-expired-keys-crawled.md) | gets of many keys that had just expired crawled | fixed | `TestGetsOfOverdueKeysCostNoScansAndMakeChoresYield` |
 | [BT1](BT1-a-burst-jams-an-idle-arc.md) | a burst of a few hundred writes jammed an idle arc | fixed | `TestANewClientsBurstDoesNotJamAnIdleArc` |
 | [BT2](BT2-a-stalled-coordinator-finds-no-heir.md) | a stalled coordinator of a wide arc found no heir | fixed | `TestAStalledCoordinatorPassesItsRoleToAnEqualLine` |
@@ -45,8 +46,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL9](CL9-a-small-client-refused-its-transfers.md) | a small client refused transfers that a slow arc would have served | fixed | `TestACutDoesNotOverloadARingWithLittleCPUToSpare` |
 | [CP1](CP1-small-writes-fill-a-deep-buffer.md) | many small writes fill a slow home's uplink queue | **open** | `TestManySmallWritesKeepTheHomesQueueShort` |
 | [CP2](CP2-slow-newcomers-lag-after-a-burst.md) | newcomers on slow lines take minutes to catch up with a burst | **open** | `TestNewcomersOnSlowLinesCatchUpWithABurstInThreeMinutes` |
-| [CP3](CP3-the-last-standbys-refill-no-faster.md) | an arc that has run out of standbys refills no faster than any other | **open** | `TestAnArcThatHasLostEveryStandbySoonHasOneAgain` |
-| [CP9](CP9-a-copy-stays-with-slow-holders.md) | a copy stays with the slow holders that heard of it in time | **open** | `TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow` |
+| [CP3](CP3-the-last-standbys-refill-no-faster.md) | an arc that has run out of standbys refilled no faster than any other | fixed | `TestAnArcThatHasLostEveryStandbySoonHasOneAgain` |
+| [CP9](CP9-a-copy-stays-with-slow-holders.md) | a copy stays with the slow holders that heard of it in time | fixed | `TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed |  |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
@@ -185,6 +186,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | fixed | `TestRestoresAmongFullHolders` |
 | [FU1](FU1-a-listener-holds-the-port-to-open.md) | a peer's own control listener can hold the port that it must open | **open** | `TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort` |
 | [FU2](FU2-a-scrub-keeps-deleted-values.md) | a deleted value can outlast a purge that begins during a scrub | **open** | `TestAPurgeErasesWhatWasDeletedBeforeASnapshotOpened` |
+| [FZ1](FZ1-a-closed-copy-was-out-of-reach.md) | a closed local copy said that the ring was out of reach | fixed |  |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
@@ -207,6 +209,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
 | [HE1](HE1-a-read-lost-its-age.md) | a read across busy arcs lost its age when it turned to locks | fixed | `TestNoReadSeesPartOfATransaction` |
 | [HE2](HE2-a-first-read-of-busy-arcs-is-slow.md) | a first read of two busy arcs takes most of its time | **open** | `TestAFirstReadOfTwoBusyArcsLeavesMostOfItsTime` |
+| [HE3](HE3-a-survey-fetched-every-lineage.md) | a survey of the ring fetched every arc's whole lineage | fixed | `TestAViewOfTheWholeRingFetchesNoLineage` |
 | [HO1](HO1-swinging-budget.md) | a swinging budget copied an arc again at every swing | fixed | `TestASwingingBudgetDoesNotBringBackAnArcThatWasShedAlone` |
 | [HO2](HO2-a-voter-that-is-back.md) | a voter that had copied again counted as absent, for up to as long again | fixed | `TestAVoterThatHasCopiedAgainIsSoonHeard` |
 | [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
@@ -327,7 +330,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME14](ME14-books-read-in-two-steps.md) | a balance and its history seemed to differ by 1 | fixed | `TestAMemberLocksOnlyWhatItMayWrite` |
 | [ME15](ME15-a-word-that-nothing-follows.md) | a member's payment sent the payee's arc a useless message | fixed | `TestBusyMembersPaymentsStillReachThePayeeLast` |
 | [MS90](MS90-a-hosts-disk-capped-declared-data.md) | a host's disk capped the room for declared data | fixed | `TestDeclaredDataNeedsNoRealRoom` |
-| [MS91](MS91-health-sees-one-uplink.md) | `health` sees only the coordinator's uplink | **open** | `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` |
+| [MS91](MS91-health-sees-one-uplink.md) | `health` saw only the coordinator's machine | fixed | `TestHealthNamesFullUplinksThoughTheCoordinatorsIsIdle` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -809,8 +812,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
 | [ST8](ST8-growth-past-a-lowered-quota.md) | an app that is over a lowered quota goes on growing | **open** | `TestAnAppThatIsOverALoweredQuotaGrowsInNoArc` |
 | [ST9](ST9-another-first-day-wiped-the-month.md) | another `--month-starts` wiped the month's count | fixed | `TestAnotherFirstDayDoesNotWipeTheMonth` |
+| [SW1](SW1-a-silent-coordinator-was-waited-for.md) | a client waited for a coordinator that it knew to be silent | fixed | `TestACoordinatorThatFellSilentBetweenCallsIsNotWaitedFor` |
 | [SY1](SY1-one-guide-could-vouch-for-nobody.md) | after a loss, a ring with one public peer took in no newcomer that cannot be dialled | fixed | `TestHomesThatNobodyCanDialServeThroughARelay` |
-| [SY2](SY2-starving-carriers-keep-an-arc-slow.md) | carriers that starve a few voters can keep an arc slow | **open** | `TestLyingOrDeadCarriersOnlyDelayAnArcBriefly` |
+| [SY2](SY2-starving-carriers-keep-an-arc-slow.md) | carriers that starve a few voters could keep an arc slow | fixed | `TestLyingOrDeadCarriersOnlyDelayAnArcBriefly` |
 | [SY3](SY3-a-standby-caught-up-late.md) | after a flood, a standby began to catch up late | fixed | `TestOverloadIsRefusedEarlyAndEndsWithItsCause` |
 | [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
 | [ST11](ST11-revocation-not-everywhere.md) | `revoke` exited 0 while some arcs still obeyed the key (also KN11) | fixed | `TestARevocationSucceedsOnlyOnceEveryArcHasIt` |
@@ -834,6 +838,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T17](T17-busy-scan.md) | a ledger in use could not be scanned | fixed | `TestALedgerInUseCanBeScanned` |
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
+| [TB1](TB1-three-lying-partners.md) | an entry whose three partners all lied never had a table | fixed | `TestAnEntryWhosePartnersAllHidePostsFindsOthers` |
+| [TB2](TB2-a-restart-knocked-at-the-same-sixteen.md) | a whole ring's restart knocked at the same sixteen homes | fixed | `TestARestartedPeerKnocksOnlyIfItsFullTableFailsIt` |
 | [TE1](TE1-a-waiting-write-ran-after-its-resend.md) | a Redis write that was still waiting ran after its resend | fixed | `TestAWriteThatHadNotBegunAtItsHangUpIsAppliedOnce` |
 | [TE2](TE2-a-resend-was-read-before-the-close.md) | a Redis resend was read before the close | fixed | `TestAResendThatIsReadBeforeTheCloseIsNotApplied` |
 | [TE3](TE3-a-script-that-had-heard-was-refused.md) | a script that had heard its reply was refused on its next run | fixed | `TestAScriptThatHeardItsOnlyReplyCanBeRunAgain` |
@@ -848,6 +854,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [TQ4](TQ4-a-spare-brought-a-struck-pass-back.md) | making a spare brought back a pass that had just been shut out | fixed | `TestASpareThatRacesATakeOverBringsNoPassBack` |
 | [TQ5](TQ5-a-restore-left-an-officer-her-links.md) | an officer whose office a restore had ended could still use her invitations | fixed | `TestARestoreThatEndsAnOfficeVoidsHerInvitations` |
 | [TQ6](TQ6-failed-spares-filled-the-list.md) | each spare that failed used up one of a member's 8 places | fixed | `TestSparesThatAGroupRefusesUseUpNoPlaces` |
+| [TR1](TR1-a-retraction-without-its-values.md) | an honest coordinator's data came to differ from its voters', and an app lost room for good | fixed | `TestAVoteThatTakesAYesBackFreesAllTheRoomThatItReserved` |
 | [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
 | [TW1](TW1-a-resend-that-the-gateway-cannot-see.md) | a Redis resend that the gateway cannot see | **open** | `TestAResendThroughAnotherGatewayIsNotApplied` |
 | [TW2](TW2-a-newcomer-took-a-removed-members-account.md) | a newcomer took a removed member's account (`same-name`) | fixed | `TestMembersAndAccounts` |
