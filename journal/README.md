@@ -281,3 +281,4 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Timer slack](timer-slack.md)
 - [Compressed blocks for standbys](compressed-blocks.md)
 - [Wide arcs and the beat, beside version 0.5](beside-version-0.5.md)
+- [Three versions on one storm](three-versions.md)
