@@ -44,6 +44,8 @@ A peer still posts at once when it first starts, or when it finds itself the nea
 | All but copies: calm; healing; the 50 s after; once the traffic has ended | 6.9; 79; 23.8; 13.5 | 6.7; 72; 14.9; 7.4 |
 | p99 in those 50 s, ms: all writes; first writes; first reads | 805; 1,100; 567 | 805; 1,080; 571 |
 
+On 10,240 real peers, a public standby then sent 4 kB/s in the calm and 10 in the minute after the healing, against run 3's 7 and 29. That build had other changes too.
+
 **The price is a stale table.** Among 1,024 arcs it may name a former coordinator for five minutes, where it took about one. That costs a first read one trip between peers, if its entry has not seen the arc lately, and a shortcut half of one.
 We ran the old gossip and the new in one build, once each. The simulator's work takes no time here, so these show the price and none of the gain. Each is a storm's p99, in ms:
 
@@ -77,7 +79,12 @@ Hosts were 84% busy for the first 10 s at every size. Among 10,240 peers they th
 | With [no knocks after a restart](bugs/TB2-a-restart-knocked-at-the-same-sixteen.md) | 215, of which 20 | about the same | |
 
 The arcs' first terms now open within 5 s there, and not 10. **The preload stays the start's peak,** at one and a half times the calm: every arc beats at its full pace.
-Peers that hold nothing also fetch their own arc's whole lineage once, which is 4 to 8% of that. A ring that was truly a month old would have it on disk.
+
+**Resting phones each fetched their own arc's whole lineage,** at every start, since they keep it in memory alone. After a month it has a megabyte. On 10,240 real peers that was 12 kB/s for each peer through the preload, or about a seventh of its bytes, and in the simulator 4% of its CPU.
+A peer that holds nothing and cannot be dialled now waits by lot, for a time that grows with the checkpoint's age: none up to 36 hours, and ten minutes on average after a month. The same bytes then come at 0.6 kB/s, by arithmetic.
+Until then it cannot tell a steward of a lost cohort, vouch for a change of council, or warn that its release is too old. Keeping the lineage on disk would spare a phone its later starts, but not the first, and was not built.
+
+**What is left.** On those real hosts, arcs opened 5 to 15 s after the start, and the preload began at 10. It met whichever uplinks coordinated, and 300 roles were passed on. A third of its first writes timed out, and it ended 5 s before the traffic.
 
 The start's changes of term were 1,015 because a restarted coordinator never resumes its term, and most of the rest passed the role to a better uplink or a less busy machine.
 
@@ -118,6 +125,7 @@ Its one runtime ticker was 2.4 wake-ups a second and 0.04 ms, and now naps like 
 
 ## Wrong guesses
 
+- That the resting phones' lineages were the lab's doing, and on disk in a true ring. The first real run with counts by kind made us look again.
 - That the 101 kB/s had the read-back in it. That began just after.
 - That the unreachable hosts were dialled and pinged so much that it showed in the ring's mean. Peers behind NAT would then have grown too.
 - That `TestLiarsCannotSpoilTheTable` failed by chance once the turns were quicker. It had [passed by chance](bugs/TB1-three-lying-partners.md).
