@@ -142,7 +142,7 @@ type Arc struct {
 	leads bool
 	ledTo time.Duration
 	sent  uint64
-	// firstCame and lastCame are of the votes that it has taken since it last answered one, or 0.
+	// firstCame and lastCame are of the votes that it has taken since a block last had a result, or 0.
 	firstCame, lastCame time.Duration
 }
 
@@ -164,6 +164,9 @@ func (a *Arc) Committed(writes int) {
 		a.figures.Blocks++
 		a.figures.Writes += uint64(writes)
 	}
+	if a != nil && writes > 0 {
+		a.firstCame, a.lastCame = 0, 0
+	}
 }
 
 // Leads says whether the peer coordinates from now on.
@@ -174,9 +177,6 @@ func (a *Arc) Leads(leads bool) {
 	now, sent := a.book.elapsed(), a.book.sentBytes()
 	if a.leads {
 		a.figures.Led, a.figures.LedBytes = a.figures.Led+now-a.ledTo, a.figures.LedBytes+sent-a.sent
-	}
-	if !leads {
-		a.firstCame, a.lastCame = 0, 0
 	}
 	a.leads, a.ledTo, a.sent = leads, now, sent
 }
@@ -195,9 +195,9 @@ func (a *Arc) Refused(requests int) {
 	}
 }
 
-// Came notes a step that a coordinator has taken.
+// Came notes a step that a voter has taken. In an arc that commits nothing the role keeps moving, so all of them count.
 func (a *Arc) Came(ticket wire.Ticket, now time.Duration) {
-	if a == nil || !a.leads || ticket.Step != wire.StepVote {
+	if a == nil || ticket.Step != wire.StepVote {
 		return
 	}
 	if a.lastCame == 0 || now-a.lastCame >= strainLife {
@@ -211,7 +211,6 @@ func (a *Arc) Answered(ticket wire.Ticket, queue, rounds time.Duration) {
 	if a == nil || ticket.Step != wire.StepVote {
 		return
 	}
-	a.firstCame, a.lastCame = 0, 0
 	a.figures.Queue.Add(queue)
 	a.figures.Rounds.Add(rounds)
 	a.figures.Wait.Add(queue + rounds)

@@ -62,8 +62,12 @@ func (s *Strains) Note(voter wire.Key, load wire.Load, now time.Duration) {
 	(*s)[voter] = strain{Plausible(load), now}
 }
 
-// Raise gives a load the figures that a round must wait for, if it can do without so many voters. That many liars cannot raise any.
+// Raise gives a load the figures that a round must wait for, if it can do without so many voters. That many liars cannot raise any,
+// unless writes wait and none is saved. Few reports get through then, so one is believed.
 func (s Strains) Raise(load *wire.Load, spare int, now time.Duration) {
+	if load.WaitP99Ms > 0 && load.WaitP50Ms == 0 {
+		spare = 0
+	}
 	for _, figure := range []func(*wire.Load) *float64{
 		func(l *wire.Load) *float64 { return &l.BacklogMs }, func(l *wire.Load) *float64 { return &l.SyncMs },
 		func(l *wire.Load) *float64 { return &l.Stalled }, func(l *wire.Load) *float64 { return &l.Sending },

@@ -34,12 +34,12 @@ func TestAnArcThatAnswersNoWriteHasALongWait(t *testing.T) {
 	var now time.Duration
 	book, vote := NewBook(func() time.Duration { return now }), wire.Ticket{Step: wire.StepVote}
 	arc := book.Of(ring.Arc{})
-	for range 8 {
-		arc.Leads(now >= 4*time.Second)
+	for i := range 8 {
+		arc.Committed(min(1, max(0, 5-i)))
 		now += time.Second
 		arc.Came(vote, now)
 	}
-	require.EqualValues(t, 3000, book.Load(ring.Arc{}, soundLine{}).WaitP99Ms, "only those that came while it led count")
-	arc.Answered(vote, 0, 100*time.Millisecond)
-	require.Less(t, book.Load(ring.Arc{}, soundLine{}).WaitP99Ms, 200.0)
+	require.EqualValues(t, 3000, book.Load(ring.Arc{}, soundLine{}).WaitP99Ms, "only those that came since the last result count")
+	arc.Committed(1)
+	require.Zero(t, book.Load(ring.Arc{}, soundLine{}).WaitP99Ms)
 }
