@@ -67,5 +67,5 @@ A priority of three values has the old size. That test is as marginal as it was.
 ## On machines that are short of CPU
 
 At 156 real peers a host, trickled copies cost about 6 ms of CPU a second for each peer, and went on at that rate while the hosts were full.
-A holder now divides its trickle by its timers' mean lateness over 2 ms, by up to eight, and trickles then even if it has no writes. A refill on such hosts can take four hours. Arcs under 64 MiB are left out, since they cost little.
+A holder now divides its trickle by its timers' mean lateness over 2 ms (now [1 ms, and its coordinators' too](upheaval.md#refills)), by up to eight, and trickles then even if it has no writes. A refill on such hosts can take four hours. Arcs under 64 MiB are left out, since they cost little.
 The 2 ms is a fifth of what makes a coordinator hand its role on, and was not tuned.

@@ -15,7 +15,7 @@ const (
 	// trickleReadRate bounds the bytes a second that are read for a trickle. Little is sent of a bucket that the receiver nearly has.
 	trickleReadRate = 16 << 20
 	// Each strainLateness by which a holder or its coordinator is late divides its trickle again, by up to maxStrain.
-	strainLateness = 2 * time.Millisecond
+	strainLateness = time.Millisecond
 	maxStrain      = 8
 	// leastStrainingBytes is an arc whose whole copy costs a processor about a second.
 	leastStrainingBytes = 64 << 20
