@@ -160,7 +160,7 @@ Listings wait for the block, and so does a get that asks for a mark or meets an 
 The client reads all the arcs in rounds, with no lock. Versions never repeat, so it has one instant's answer when two rounds agree, or when three do in all arcs but one.
 An absent key goes by its arc's count of deletions, which takes a further round. Large values are fetched only once.
 
-If four arcs change in one round, the read goes as a transaction. After a quarter of the timeout, three will do, or two and then any in the next round. So does one with checks, or whose keys were all lately slow to lock. It locks only once every arc has committed a block for it
+If four arcs change in one round, the read goes as a transaction. After a quarter of the timeout, three will do, or two and then any in the next round, or two in the second round, or one while another arc's look is overdue. So does one with checks, or whose keys were all lately slow to lock. It locks only once every arc has committed a block for it
 within the last 1.5 s.
 
 ### Sharing an arc

@@ -240,7 +240,25 @@ func (c *collector) hopeless() bool {
 		return true
 	}
 	now, before := changedArcs(c.now), changedArcs(c.before)
-	return now >= restlessArcs || c.spare() <= 0 && (before >= 2 && now >= 1 || max(now, before) > 2)
+	if now >= restlessArcs || c.spare() > 0 {
+		return now >= restlessArcs
+	}
+	// If two rounds have used up the time for a lull, a third would be as slow.
+	return before >= 2 && now >= 1 || max(now, before) > 2 || now >= 2 && c.round == 2 || slices.ContainsFunc(c.looks, c.lagsBesideAChange)
+}
+
+// lagsBesideAChange reports whether a look is overdue, as one behind intents is, while another arc's keys change. It could take
+// a second more to show that its own do.
+func (c *collector) lagsBesideAChange(l *look) bool {
+	if l.errand.Progress().Tries == 0 {
+		return false
+	}
+	for i := range c.now {
+		if (c.now[i].changed || c.before[i].changed) && !slices.Contains(l.indexes, i) {
+			return true
+		}
+	}
+	return false
 }
 
 // spare is what is left of the time that may go on waiting for a lull.

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -25,7 +26,9 @@ func firstLockingRead(t *testing.T) (age, took time.Duration) {
 	}
 	write()
 	w.pass = func(from, _ *sim.Host, m wire.Message) bool {
-		if submit, ok := m.(*wire.Submit); ok && from == w.app.Host && submit.Entries[0].Step == wire.StepVote && !locked {
+		// A slow look may go as a transaction too, but within one arc that locks nothing.
+		if submit, ok := m.(*wire.Submit); ok && from == w.app.Host && submit.Entries[0].Step == wire.StepVote && !locked &&
+			len(txn.Positions(&submit.Entries[0].Signed.Txns[0])) > 1 {
 			locked, age = true, time.Duration(wire.TimeOf(from.Process().Now())-submit.Entries[0].Signed.Txns[0].Birth())*time.Millisecond
 		}
 		return true

@@ -10,8 +10,13 @@
 
 **Cause.** Each round of the wait for a lull stands behind intents for up to 0.9 s, and the read gives up only once rounds have shown both arcs changing. It then probes both arcs, and only then locks.
 
-In the test, the read gives up after 3.4 s. Later reads go straight to locks, and still take 1.6 and 2.0 s. So no rule for giving up meets its 2 s while the lull lasts a second.
+**Made rarer.** After a quarter of the timeout, a read now also gives up if one arc has changed while another's look is overdue, or if two changed in its second round.
+With ten such reads on each of 48 seeds, the median of each seed's slowest fell from 4.0 s to 3.4. One read timed out, where 8 had. The first rule alone left 2.
 
-**Not tried.** Probing during the last round, or giving up at half of the timeout with a round still open.
+On `ledger-short`, seed 9141, writes' p99 went from 760 to 807 ms in the storm, and from 811 to 802 in the calm. That is one run each.
+
+The test's read takes 2.6 s. Reads that go straight to locks there took 1.6 and 2.0, so no rule for giving up meets its 2 s while the lull lasts a second.
+
+**Not tried.** Probing during the last round.
 
 **Test.** `TestAFirstReadOfTwoBusyArcsLeavesMostOfItsTime` is marked.
