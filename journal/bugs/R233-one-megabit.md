@@ -15,6 +15,9 @@
 | 7 | 30 kB | 4 | about one a write |
 | 19 | 10 kB | 0 | about one a write |
 
+Small writes can do it too, in a burst. Seven voters with 1 Mbit/s and buffers of 2 s took a preload of 40 values of 900 bytes, and then under two writes a second. On 4 seeds of 16 none of those was answered in 10 s, as coordinators were deposed in turn.
+An earlier build of this release lost some or all on 5 seeds, and without the preload neither lost any. `TestAnArcOnSlowLinesWithDeepBuffersGetsOverABurst` is marked. The test of traces had passed on that ring by its seed, and now has a warm-up of 40 s in place of 6. It passes so on 24 seeds of 24.
+
 **Cause.** A voter takes 8 Mbit/s for granted until it has measured its own uplink, which it does only after a slow commit. With 19 voters there is a second cause. The coordinator's pacer begins at 1 MB/s and keeps half of that, so a broadcast overflows its own line, which drops acknowledgements and heartbeats with the rest.
 Voters take that for silence. The client takes it for a crash, and sends its write to all of them. Each then shares it with every other.
 
