@@ -120,6 +120,9 @@ These were to go if carriers and entries had made them needless. Each was switch
 | Voter and standby | 15 or 16 | 2.4; 3.8, 4.2, 1.5 | 17.0; 43, 92, 451 | 31.3; 94, 243, 1,153 |
 | Coordinator | 1 or 2 | 5.7; 21, 21, 1.9 | 59.6; 1,346, 343, 369 | 109; 4,151, 766, 809 |
 
+The peak was run once more near the release, and the manual has those figures: 1.3; 0.9, 1.8, 0 with no arc, 27.9; 129, 175, 853 for a voter, 31.7; 97, 246, 1,191 for a voter and standby, and 99.9; 3,963, 738, 842 for a coordinator.
+A peer with no arc now receives more, which we did not trace. No real phone was measured.
+
 ## Wrong guesses
 
 - That the filling was most of what grew with the ring. It was an eighth of the questions.
