@@ -57,12 +57,14 @@ func (p *Pacemaker) lateness() time.Duration { return max(p.Machine.Lateness(), 
 func (p *Pacemaker) tellLateness() {
 	if late, now := p.lateness(), p.Host.Elapsed(); late >= punctual && now >= p.pulse.nextWord {
 		p.pulse.nextWord = now + lateWordGap
-		p.Broadcast(&wire.Heartbeat{Cohort: p.Cohort.ID, LateMillis: uint8(min(late.Milliseconds(), math.MaxUint8))}, p.Absent())
+		p.Broadcast(&wire.Late{Cohort: p.Cohort.ID, Millis: uint8(min(late.Milliseconds(), math.MaxUint8))}, p.Absent())
 	}
 }
 
-func (m *Machine) hearOfLateness(late, now time.Duration) {
-	if late >= m.leadLateness || now >= m.leadLateUntil {
+// OnLate takes a coordinator's word of that.
+func (p *Pacemaker) OnLate(from wire.Key, word *wire.Late) {
+	m, late, now := p.Machine, time.Duration(word.Millis)*time.Millisecond, p.Host.Elapsed()
+	if from == p.Coordinator() && (late >= m.leadLateness || now >= m.leadLateUntil) {
 		m.leadLateness, m.leadLateUntil = late, now+3*lateWordGap
 	}
 }

@@ -125,9 +125,6 @@ func (p *Pacemaker) Expect() {
 
 // OnHeartbeat answers a voter, or notes that a long message follows.
 func (p *Pacemaker) OnHeartbeat(from wire.Key, beat *wire.Heartbeat) {
-	if beat.LateMillis > 0 && from == p.Coordinator() {
-		p.Machine.hearOfLateness(time.Duration(beat.LateMillis)*time.Millisecond, p.Host.Elapsed())
-	}
 	if beat.Ask && p.Leads() {
 		p.Send(from, &wire.Heartbeat{Cohort: p.Cohort.ID})
 	} else if beat.Long > 0 && from == p.Coordinator() {

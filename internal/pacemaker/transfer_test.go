@@ -125,16 +125,16 @@ func TestAVoterThatLeadsAnotherArcOffersAShareOfItsUplink(t *testing.T) {
 func TestVotersShareALateCoordinatorsStrainForAWhile(t *testing.T) {
 	l, v := &line{voter: newVoter(t, 0), bytesPerSecond: cable}, newVoter(t, 3)
 	l.send(10*time.Second, 100e3)
-	beats, _ := rostertest.Take[*wire.Heartbeat](l.Holder)
-	require.Empty(t, beats, "a punctual one says nothing")
+	words, _ := rostertest.Take[*wire.Late](l.Holder)
+	require.Empty(t, words, "a punctual one says nothing")
 	l.late = 8 * time.Millisecond
 	l.send(2*time.Second, 100e3)
-	beats, _ = rostertest.Take[*wire.Heartbeat](l.Holder)
-	require.Len(t, beats, len(l.Cohort.Voters)-1)
+	words, _ = rostertest.Take[*wire.Late](l.Holder)
+	require.Len(t, words, len(l.Cohort.Voters)-1)
 
-	v.OnHeartbeat(v.ID(1), beats[0])
+	v.OnLate(v.ID(1), words[0])
 	require.Zero(t, v.machine.Strain(), "only the coordinator's word counts")
-	v.OnHeartbeat(v.ID(0), beats[0])
+	v.OnLate(v.ID(0), words[0])
 	require.Equal(t, l.late, v.machine.Strain())
 	v.Run(20 * time.Second)
 	require.Zero(t, v.machine.Strain())

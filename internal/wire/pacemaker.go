@@ -1,7 +1,7 @@
 package wire
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Heartbeat RoomAsk RoomAnswer UplinkProbe SlowLine
+//msgp:tuple Heartbeat RoomAsk RoomAnswer UplinkProbe SlowLine Late
 
 // Heartbeat is a coordinator's sign of life, or with Ask a voter's request for one.
 type Heartbeat struct {
@@ -9,8 +9,6 @@ type Heartbeat struct {
 	Ask    bool
 	// Long, if it is set, is the size of the next message, which will take a while to arrive.
 	Long uint32
-	// LateMillis is how late a busy coordinator's timers have been.
-	LateMillis uint8
 }
 
 // RoomAsk is a coordinator's question whether a voter could carry the role.
@@ -45,6 +43,13 @@ type SlowLine struct {
 	BytesPerSecond uint64
 }
 
+// Late is a coordinator's word of how late its timers have been.
+type Late struct {
+	Cohort Hash
+	Millis uint8
+}
+
+func (m *Late) about() Hash        { return m.Cohort }
 func (m *SlowLine) about() Hash    { return m.Cohort }
 func (m *Heartbeat) about() Hash   { return m.Cohort }
 func (m *RoomAsk) about() Hash     { return m.Cohort }
@@ -60,4 +65,5 @@ func init() {
 	register(164, &RoomAnswer{})
 	register(165, &UplinkProbe{})
 	register(110, &SlowLine{})
+	register(19, &Late{})
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -18,7 +18,6 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Ask)
 	o = msgp.AppendUint32(o, z.Long)
-	o = msgp.AppendUint8(o, z.LateMillis)
 	return
 }
 
@@ -30,8 +29,8 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -49,9 +48,50 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Long")
 		return
 	}
-	z.LateMillis, bts, err = msgp.ReadUint8Bytes(bts)
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Heartbeat) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Late) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "LateMillis")
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o = msgp.AppendUint8(o, z.Millis)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Late) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Cohort.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	z.Millis, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Millis")
 		return
 	}
 	o = bts
@@ -59,8 +99,8 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size
+func (z *Late) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint8Size
 	return
 }
 
