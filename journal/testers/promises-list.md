@@ -2,6 +2,7 @@
 
 Each row is one testable promise of the brief or the manual, with the page that makes it. The testers' accounts use these numbers, which never change.
 † marks a row whose words have changed since version 0.4. The [known issues](../../docs/known-issues.md) have the exceptions.
+The manual has since been shortened, so some thresholds now stand only in the journal, under "The rules in detail". Their rows still bind.
 Figures are for 19 voters: 13 are a super-majority, and f is 6.
 
 ## The brief
@@ -44,7 +45,7 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P29 | A full disk or ring says `full`, loses nothing, and still serves reads, deletes and handoffs, also on btrfs, XFS, ZFS and under a disk quota. | design/disks, CHANGELOG |
 | P30 | A coordinator that gives a timed entry no receipt within four timeouts and 4 s, and 8 s more for each MiB, is replaced, whatever else it does. | design/coordinators |
 | P31 | A silent coordinator is seen as down within 4.5 s at an 80 ms round trip, and reads and listings do not wait for the next one. | design/overlay, design/clients-leg |
-| P32 | No honest peer is blamed or crashes, under any fault or lie within the bound. | promises |
+| P32† | No honest peer is blamed or crashes, under any fault or lie within the bound. One whose line loses most of what is sent to it may be barred for 15 minutes. | promises, threat-model |
 
 ## Placement and handoff
 
@@ -113,8 +114,8 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P84 | Each page of keys is of one instant, a key that exists throughout a scan appears exactly once, and a scan's cursor stays good for ever in any client of the app. | apps/go-client |
 | P85 | After a page of changes without `more`, the reader's copy is the group at one instant. | apps/groups |
 | P86 | A cursor of changes outlives restarts, handoffs and splits, and gives `reset` if it is too old (10,000 deletions, 7 days) or predates a recovery. | apps/groups |
-| P87 | `Sorted` gives a group of up to 100,000 keys in the order of their bytes, with names of one instant and values of a later one. |  |
-| P88 | `DeleteGroup` deletes only the group's keys with the prefix, works in a full app, and says how many it deleted even with an error. |  |
+| P87† | `Sorted` gives a group of up to 100,000 keys in the order of their bytes, and each page is of one instant. | apps/groups |
+| P88 | `DeleteGroup` deletes only the group's keys with the prefix, works in a full app, and says how many it deleted even with an error. | apps/groups |
 | P89 | `Usage` names every silent arc in `missing_arcs`, and the command then exits 75. | apps/groups |
 | P90 | A watch of a key or group gives only proved states, never goes back, follows handoffs and waits out an unavailable arc. | promises |
 | P91 | A watch has news within 30 s even if both of its voters fail or lie, and an idle one costs under 10 MB a day. | apps/go-client |
@@ -129,7 +130,7 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P95 | A currency's balances always sum to 0, unless the owner alters them or an import is unfinished. | apps/members |
 | P96 | `pay` moves only a positive amount, and is `check_failed` if the payer would pass its credit limit or the payee has no account. | apps/members |
 | P97 | Each payment has an entry in both histories, and only the two members and the owner can read its note of up to 1 KiB. | apps/members |
-| P98 | `CloseAccount` fails its check unless the balance is 0. |  |
+| P98 | `CloseAccount` fails its check unless the balance is 0. | Go reference |
 | P99 | An invitation works once, within 7 days by default, and a used or expired one is `not_found`. | apps/members |
 | P100 | `remove` ends a member's rights, changes its groups' secrets and keeps its balances; `reset` shuts the old pass out; either can be run again if interrupted. | apps/members |
 | P101 | An import refuses a currency that does not sum to 0, and lets nobody back in: members keep only the rights that they have both now and in the file. | apps/members |
@@ -140,9 +141,9 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 |---|---|---|
 | P102 | The client checks a super-majority's signatures on every answer, "not found" included, and is safe for concurrent use. | apps/go-client |
 | P103 | A call ends by its context's deadline, or else in 5 s by default, and a write that is cancelled once it has begun gives `ErrOutcomeUnknown` with its id. | apps/go-client |
-| P104 | `Connect` works while the ring is away, and `Close` fails requests under way as if cancelled, after waiting at most a second for keys to unlock. |  |
+| P104 | `Connect` works while the ring is away, and `Close` fails requests under way as if cancelled, after waiting at most a second for keys to unlock. | Go reference |
 | P105 | A stale, damaged, shared or unwritable `Remember` file fails no request and misleads no client, and it holds no secrets. | promises |
-| P106 | `Transfer` moves a positive amount between two existing counters, all or nothing, with `Min` (0 by default) on the payer and `Max` on the payee. |  |
+| P106 | `Transfer` moves a positive amount between two existing counters, all or nothing, with `Min` (0 by default) on the payer and `Max` on the payee. | apps/go-client |
 | P107 | `Update` writes only if the version that it read still holds, and `AbsentSince` fails if the key was made and deleted since the mark. | apps/go-client |
 | P108 | Past 65,536 transactions or 512 MiB under way, a client gives `ErrUnavailable`. | apps/go-client |
 | P109† | A first contact takes 3 round trips to read, and 4 or 5 to write. | promises, design/overlay |
@@ -153,7 +154,7 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P114 | A file that a command writes appears whole or not at all, and never replaces secret keys; an export or receipt never replaces a card, a charter or settings. | apps/cli |
 | P115 | A `mobile` client's errors begin with their code, and a `Transact` or `Pay` that is retried with a drawn id applies at most once. | apps/mobile |
 | P116 | If a phone's store fails, only the peer stops, `Status` returns the error, and the peer can be started again; after `Stop`, `Status` gives an error. | design/disks |
-| P117 | A `Watcher`'s calls come one at a time, `Failed` is the last, and a `Watcher` may call `Stop` without hanging. |  |
+| P117 | A `Watcher`'s calls come one at a time, `Failed` is the last, and a `Watcher` may call `Stop` without hanging. | Go reference |
 
 ## HTTP
 
@@ -300,23 +301,23 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | # | Promise | Source |
 |---|---|---|
 | P220 | An honest signer's write is whole or nothing wherever it dies. A false word applies or shows only a part that its signer may write in full, and gets no receipt; no word counts for members' writes, loans, pins or accounts. | design/transactions |
-| P221 | A write across arcs is signed only once each of them has committed a block in the last 10 s. | design/transactions |
+| P221 | A write across arcs is signed only once each of them has committed a block in the last 10 s, unless its client is being answered and can take the attempt back. | design/transactions |
 | P222 | Up to f liars cannot stretch an arc's beat past what its middle honest voter takes. | design/agreement |
 | P223 | A write that cannot be noted on disk first is `unavailable`. | CHANGELOG |
 | P224 | A Redis write that a library resends to the same gateway after its own timeout is not applied twice. | apps/redis |
 | P225 | Callers' data takes at most an eighth of a gateway's memory, and callers never take the files that it needs. | CHANGELOG |
 | P226 | A removed member's name is given out again only with `returning`. | apps/members |
-| P227 | A copy that no seat waits for does not slow writes. | design/copies |
+| P227 | A copy that no seat waits for does not slow writes, but for the first of an arc that has lost every standby. | design/copies |
 | P228 | `raise` gives a running ring more standbys or wider arcs, and lowers neither. | stewards/checkpoints |
 | P229 | `revoke` exits 0 only once a super-majority of every arc has the revocation. | threat-model |
 | P230 | A peer whose clock is over 5 minutes out warns, is relieved and takes no seat. | design/placement |
-| P231 | `health` names the busiest and slowest arcs, and what slows them. | stewards/health |
+| P231 | `health` names the busiest and slowest arcs, and what slows them, at the coordinator or at the other voters. | stewards/health |
 | P232 | No peer votes without a whole copy, so an arc serves once a super-majority of its seated voters are back. | design/placement |
 | P233 | A ring that is short of CPU takes no slow peer for dead, and sends no more for being slow. | promises |
 | P234 | A carrier can only delay, and lying carriers cost no more than having none, but for a few late rounds. | design/carriers |
 | P235 | An answer that several readers share is fresh for each, and each is judged by its own card. | design/carriers |
 | P236 | No entry can forge a proof, a time or an answer, or read more than its client signed, and that only for a minute. | design/entries |
-| P237 | An entry gives one app at most a quarter of its uplink, and a lying poster takes one place in the table. | design/entries |
+| P237 | An entry spends at most half of its uplink on first contacts, and a quarter on one app's. A lying poster takes one place in the table, and a stale post costs a round trip. | design/entries |
 | P238 | A vote whose values are withheld from a block ends as the whole one would, and no stub is ever stored as a value. | design/transactions |
 | P239 | Chores take at most a quarter of an arc's time while it has writes. | design/transactions |
 | P240 | A local copy's read is the group at one instant, with its queued writes on top, and has every write saved before its `AsOf`. | apps/local |
@@ -335,6 +336,13 @@ Figures are for 19 voters: 13 are a super-majority, and f is 6.
 | P253 | Once a `--replace` has checked its file, any other that had got so far stops for good. | apps/backups |
 | P254 | A reservation takes none of a running app's quota, and only a writer of the whole app can make one. | design/transactions |
 | P255 | Disks that go back twice, with no reboot, never start one recovered cohort twice. | stewards/recovery |
+| P256 | Honest holders of an arc have the same data at each height, so only a bad disk or memory makes one repair its copy. | design/disks |
+| P257 | A block's hash names one block, whichever values it withholds, and stored blocks keep their hashes. | design/agreement |
+| P258 | A proof that a coordinator passes on unchecked costs its client only a retry, and liars spoil about eight in an epoch. | design/agreement |
+| P259 | An upheaval only delays retries, standbys' catching up and the return of seats. | design/overlay |
+| P260 | A bulk load goes at the slower voters' pace, and does not stop its arc. | design/large-writes |
+| P261 | A kept page is sealed, is as it was when kept, and is erased with its local copy. | apps/local |
+| P262 | Redis's `TXN` runs a JSON transaction, with the guards of any other Redis write. | apps/redis |
 
 ## Withdrawn
 
