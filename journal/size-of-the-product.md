@@ -9,23 +9,26 @@ The features are counted by their files' names, so their few lines in shared fil
 
 | Lines | Version 0.5 | This release | Change |
 |---|--:|--:|--:|
-| All | 114,201 | 134,160 | +19,959 |
+| All | 114,201 | 135,170 | +20,969 |
 | Frozen rules | 4,068 | 10,344 | +6,276 |
-| Local copies, with their fronts | 0 | 3,093 | +3,093 |
+| Local copies, with their fronts | 0 | 3,096 | +3,096 |
 | Members, with officers, tills and statements | 5,060 | 7,136 | +2,076 |
-| **The rest, which the goal is for** | 105,073 | 113,587 | +8,514 |
+| **The rest, which the goal is for** | 105,073 | 114,594 | +9,521 |
 
 | Within the rest | Version 0.5 | This release | Change |
 |---|--:|--:|--:|
-| `entry` | 0 | 989 | +989 |
-| `txn` | 7,945 | 8,849 | +904 |
-| `gateway/redis` | 3,132 | 3,999 | +867 |
-| `spent` | 0 | 778 | +778 |
-| `spread` | 0 | 764 | +764 |
-| `wire` | 3,794 | 4,464 | +670 |
-| `reads` | 1,136 | 1,636 | +500 |
+| `txn` | 7,945 | 8,967 | +1,022 |
+| `entry` | 0 | 1,016 | +1,016 |
+| `gateway/redis` | 3,132 | 4,027 | +895 |
+| `wire` | 3,794 | 4,596 | +802 |
+| `spread` | 0 | 795 | +795 |
+| `spent` | 0 | 781 | +781 |
+| `reads` | 1,136 | 1,639 | +503 |
+| `store` | 3,765 | 4,190 | +425 |
+| `pacemaker` | 1,545 | 1,966 | +421 |
+| `courier` | 3,564 | 3,973 | +409 |
 | `fanout` | 432 | 0 | -432 |
-| Other packages | 88,634 | 92,108 | +3,474 |
+| Other packages | 79,760 | 82,644 | +2,884 |
 
 ## What was tried
 
