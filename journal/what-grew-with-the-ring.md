@@ -113,6 +113,7 @@ So a peer that can hardly hear draws three to eight times the packets of a quiet
 
 In 80 real peers at a quarter of the load, the overlay takes 0.4% of the CPU and entries about as much. Checking signatures takes 20%, nearly all for certificates, as in [the last profile](cost-of-a-peer.md).
 Leaving out a voter's own signature, fixing one coefficient of a batch, or halving the others would each save about 1% of a peer, by arithmetic. The last two need curve code of our own. None was built.
+At the whole load, with no hot keys, faults or tunnels, 80 peers took 17.0 ms/s each at 9d1a9e54 and 15.8 at 4376a442, in 82 and 80 packets (`scenario.py 1 40`, seed 9411, one run each). Nothing on this page acts on two arcs, so that gain is other work's.
 
 An idle peer took 2.0 ms/s there, but **half of that is the lab's:** its delay line, and a watch for pauses that wakes ten times a second. `experiments/cost/idle.py` runs 48 plain peers on loopback, here on four cores of a busy machine:
 
