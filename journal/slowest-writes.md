@@ -56,6 +56,31 @@ No one cause is worth much. These are run 3's own waits, with one part taken out
 
 With those, and no sign of life for a client at work, the ordinary traffic of run 3 (`ringlab sim experiments/tail/apps.json --seed 9102`) went from 750 ms to 705, and its first contacts from 914 to 841.
 
+## Against the goals
+
+The storm's p99 in ms, one run each. The builds are from 42a3594c to df392712, and have other changes of the same day. Only the last seed of `target-storm` ran on df392712.
+
+| `ringlab sim` | Seeds | All writes | First contacts | Goals |
+|---|---|---|---|---|
+| `scenarios/target-storm.json --peers 1280`, before and after | 9101 | 769; 756 | 994; 953 | |
+| The same, on new seeds | 9121 to 9123 | 747; 786; **801** | 972; 1,070; 1,010 | 700 |
+| `scenarios/large/target-arcs.json --load 0.1` | 9110, 9111 | 823; 815 | 1,110; 1,080 | 650; 900 |
+| `experiments/first-contacts/liars.json --load 0.25`, which has 256 arcs | 9131 to 9133 | 731; **809**; 720 | 982; 989; 928 | 800 |
+
+**Those goals are missed,** and the first three rows are no better than [earlier seeds were](entries.md#against-the-goals). `target-storm`'s seeds differ by more than these changes gain.
+Every write was answered, but on seeds 9110 and 9132. There an arc was left with four of its seven voters.
+
+| `go run ./experiments/tail/trips -seed N`: median round trips of a write among 4,096 arcs | 9111 | 9112 | 9113 | Goal, with one for dating |
+|---|--:|--:|--:|--:|
+| A phone with only its file | 5.0 | 5.0 | 5.0 | 5 |
+| One that ran before | 4.0 | 4.0 | 4.0 | 4 |
+| A page | 6.5 | 6.5 | 5.9 | 6 |
+
+A later run of 10,240 real peers had these changes, and **was slower than run 3:** 1,010 ms, and 1,231 for first contacts. Its median host lost 8.6% of its CPU, against 4.8.
+Of its writes 3.3% took over 700 ms. Finding the arc fell from 0.57 of those to 0.25, but the queue rose from 0.38 to 0.70, and votes in a row from 0.68 to 0.87. Its clients took 3.0 ms a request.
+
+On 16 real peers 200 ms apart, the median first read took 4.2, 4.1 and 3.5 round trips (`ringstress`'s `trips`), the first of them before these changes. The simulator gives 3.0. That was not traced.
+
 ## What was not kept
 
 | Try | Result |
