@@ -30,6 +30,22 @@ Later, with [the changes for cuts](burst-after-a-cut.md), on seeds 221 and 222, 
 | Three cuts: the worst of each | 99.5%; 5 | 99.99%; 2.7 | **99.2%**; 3.3 | **97.9%; 7.3** |
 | Pauses: ordinary writes; hot ones | 99.9% | **99.89%; 98.0%** | **99.0%; 98.3%** | not run |
 
+And with [the upheaval](upheaval.md), at 4376a442, on seeds 531 and 532, and 533 with `--cores 10`:
+
+| Blow | Goal | 531 | 532 | 533 |
+|---|---|---|---|---|
+| The refill's p99, and the calm's, ms | a tenth more | 778; 740 | 644; 701 | 722; 725 |
+| 20% lost: settled, s; changes | 60; 2 | 36; 1 | 42; 2 | 34; 2 |
+| 30% | 60; 2 | 36; 1 | **93**; 2 | not run |
+| The cut: servable requests answered; the last failure, s | 99.5%; 5 | 99.8%; 3.1 | **98.9%**; 2.7 | **99.4%**; 3.2 |
+| Three cuts: the worst of each | 99.5%; 5 | **98.8%; 6.4** | **98.9%**; 3.9 | **98.8%; 5.5** |
+| Pauses: ordinary writes; hot ones | 99.9% | **94.7%; 86.7%** | **99.1%; 93.6%** | **99.7%; 99.0%** |
+| The same at 9d1a9e54 | | 98.8%; 95.7% | 99.7%; 96.9% | 98.7%; 98.3% |
+| Liars: the storm's p99, and the honest ring's | twice | 712; 704 | 737; 732 | 717; 724 |
+
+**Pauses may have got worse.** With two more seeds on a build between, they broke `serves` in three runs of five, against one before. The cause was not traced. Two of the findings began in the preload, which pauses stretch to the traffic's start.
+The run of 93 s was not traced either. Another seed took as long on both builds, since a reachable voter's seat waited for a copy. The two storms of 15% were not run again.
+
 ## The storm up to which the minute holds
 
 An arc settles in time while it has a standby for each lost voter, so unless it loses 14 of its 32 holders. By arithmetic, for a ring whose arcs all have their standbys:

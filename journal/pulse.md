@@ -36,6 +36,8 @@ With every peer in pauses of 300 ms for a quarter of the time, 160 peers answere
 
 ## Most changes of term were about uplinks
 
+[A later rule](upheaval.md#roles-that-moved-sideways) replaced this one.
+
 In 3 minutes on 2,560 packed peers, 141 of 231 changes of term were for a better uplink. Of those, 28 went from fibre to cable and 48 to an equal line. Another 56 went from cable to fibre, at about a tenth of the cable's rate.
 The likely cause is that a host's stalls make its uplink read low, and jam it on waking. So a line that is under half of its best reading is now left only by a punctual machine, and, but for a jam, only for another.
 **No gain has been shown.** Neither the simulator nor stopped processes on one machine misread their lines. On 10,240 real peers such moves were 154 without the rule, and 181 with it on hosts that stalled three times as much.

@@ -23,8 +23,9 @@ A peer that has lost 16 of its 96 neighbours within two minutes is in an *upheav
 
 | Who | In an upheaval |
 |---|---|
-| A peer that a client asks the way | says so. On two peers' word a client is [thrifty](cut-overload.md) for 10 s: it retries one voter at a time, and opens no connection for lateness. A device has too few requests to find that out alone |
-| A voter | gives its coordinator a second more, and measures no uplink again |
+| A peer that a client asks the way | says so. On two peers' word a client is [thrifty](cut-overload.md) for 10 s: it retries one voter at a time, going round them all, and opens no connection for lateness. A device has too few requests to find that out alone |
+| A voter | gives its coordinator a second more, and measures no uplink again. It stands in for its reads about once a second, not four times or more |
+| A holder | sends the copies that can wait eight times slower |
 | Placement | asks a peer 4 to 12 s after it returns, and no oftener, unless a seat waits |
 | A standby that has long been away | rests for 5 to 15 s before it catches up |
 
@@ -50,11 +51,37 @@ These are on seed 41, which it was tuned on, and one run each. Runs of one build
 
 On seed 43 the second took changes of term from 53 to 40, and the later writes from 99.4% to all.
 
-RESULTS
+Then on seed 44 with 18 cores, whose calm fills the slowest machine to 87%:
+
+| | Writes answered | Last failure, s |
+|---|---|--:|
+| The rule as above | 50%; 96% | 22 |
+| No knocking at joining addresses | 56%; 97% | 23 |
+| That, and a punctual heir first | 57%; 98% | 22 |
+| **That, and rarer standing in** | 73%; 99.7% | 15 |
+
+With 17 cores, an upheaval of 35 s in place of 15 took the last failure from 34 s to 19, since it covers the handoffs that give seats back.
+
+## Results
+
+New seeds, on 20 cores. "Before" is 9d1a9e54 and "after" 4376a442, which has the same day's cheaper requests and entries too. **The goal of 5 s is still missed** on such machines.
+
+| Seeds 71, 72, 73 | Before | After |
+|---|---|---|
+| Writes answered in the healing's 10 s, % | 30, 22, 30 | 83, 57, 80 |
+| In the next 30 s | 94, 83, 93 | 100, 99.8, 100 |
+| The last failure, s | 23, 30, 25 | 13, 15, 10 |
+| Findings of `serves` | 3, 30, 4 | none |
+| Changes of term in 30 s | 71, 67, 71 | 32, 34, 27 |
+
+The whole of `target.json`, on 640 peers with 22 cores and the hot streams at a quarter, broke `serves` until copies yielded (seed 61). It then kept every promise (seed 64), with its last failure 10 s after the healing. The simulator has no steward.
+
+On 10,240 real peers, a build from before the changes to [refills](#refills) answered 76% of the healing's writes, against 33 to 58% before. It still broke `serves` and `settles`.
 
 ## What it costs
 
 - A coordinator that dies in an upheaval is replaced a second later, and a censor has that much longer. Two lying entries can make a device thrifty.
+- In a storm of 30% the writes' p99 was 1,200 ms, against 918 on the same seed before, and 0.07% went unanswered.
 - Returned voters get their seats back after about 31 s, where a ring with CPU to spare took 22.
 
 ## What failed
@@ -64,13 +91,31 @@ RESULTS
 | Stopping changes of term alone | They are mostly a symptom. With none at all, the first 10 s were as bad |
 | A third as many pings of neighbours | 2.5 pings a second fewer, but a wide loss was seen too late, and two of the overlay's tests failed |
 | No shards for a late coordinator | no difference |
-FAILED
+| A thrifty client waits a second before any retry | 4 points better in one run and 5 worse in another. It also showed that such a client tried only two voters beside a cut coordinator, and missed a sound arc for 22 s |
+| No passing of the role in a term's first 15 s | within the noise |
+| Dropping several dead standbys in one handoff | not built. It would save about a third of the refill's handoffs, and delays each drop |
+| No handoff for a cut of a minute | not built. An arc that has lost four voters is in danger, and cannot tell a cut from a loss |
+
+## Refills
+
+Three minutes after the storm every arc refills its standbys, and so the target's cut comes amid copies. In the model they added 45% to the calm's CPU. On 10,240 real peers they ran at the whole trickle, 51 kB/s a peer, through the cut.
+A holder was meant to slow down when it is late, but it never is. So a coordinator that is late and serves a copy now tells its voters, and they slow down from 2 ms of lateness, not 4.
+
+| 320 peers, one run each | Before | After |
+|---|---|---|
+| The refill on 8 cores, of which the calm takes 6.1: writes answered; MB copied in 70 s | 70%; 540 | 97%; 250 |
+| That, slowing from 2 ms | | 97%; 210 |
+| A cut amid the refill, on 11 cores: the healing's writes; last failure, s | 71%; 14 | 92%; 8 |
+
+A lying coordinator can so make its holders' refills eight times slower, in all of their arcs. Copies that a seat waits for are never slowed.
 
 ## Roles that moved sideways
 
 In 160 calm seconds of run 5, 190 roles moved for "a better uplink". Of those, 81 went from fibre to fibre, 38 from fibre to a slower line and 17 from cable to cable.
 Yet a fibre coordinator's messages waited 1.3 ms for its uplink, and 4.2 ms in the worst 1% of coordinators. Stalls at either end make a measure read low, and the best of eight others' readings then always wins.
 
-A line that has read as fibre now keeps the role unless its messages wait 4 ms on average. A slower one is left as before, and for an heir with ample room if there is one, which saves a second move.
-Deleting the contests was rejected: a cable coordinator's writes took 13 ms longer at a quarter of the load, and take 60 at the whole. Neither simulator misreads lines in the calm, so **only real hosts can show this gain.**
+A line that has read as fibre now keeps the role unless its messages wait 4 ms on average. A slower one is left as before.
+Deleting the contests was rejected: a cable coordinator's writes took 13 ms longer at a quarter of the load, and take 60 at the whole. Neither simulator misreads lines in the calm.
+**The next real run showed no gain in all.** In the same 160 s, moves away from fibre fell from 119 to 55, but those from cable rose from 68 to 89, and cable lines led for 30% of the time against 13%. Its hosts were fuller.
+Since then an heir on fibre comes first, and a line that holds nothing up is not left in its term's first 5 s. Neither has run on hosts.
 A limit of 8 ms left the role on a line that had really slowed to a fifth.
