@@ -38,6 +38,10 @@ the gateway was killed between a reply and erasing its note, so its successor to
 That is the safe side of a race which cannot be closed, since a reply and its note cannot go in one step. Erasing the note first would let a crash apply a resend twice. A script whose app reads that reply, and then reads and repeats as the manual says, passed 6 runs of 6.
 A removed member's name was refused, and a page's retry loop froze nothing, three times each.
 
+They all ran again on d4780a3b, one change of the pacemaker before the release's product, with those set-ups mended. 108 were right, one of them on a rerun since its build had failed.
+KN18 is right once it expects exit 75, and KN11 then shows its open bug, as ST8 and KN15 do. KN16 still gives no result. DK1 must damage every blob file, since the largest may be one that no get needs.
+Earlier that day V41, V42 and V45 to V47 passed three times each, as did the runs of stock Redis libraries. V40 passed two of three as it is written.
+
 ## Trials
 
 | Trial | Result |
