@@ -54,15 +54,18 @@ Each cell is the share that ended in 1.5 s at the goal's rate, on three new seed
 
 | Load | No fibre: goal | Before, % | Now | Median arc: goal | Before, % | Now |
 |---|--:|---|---|--:|---|---|
-| Transfers on one account | 800 | 83 to 86 | 99.9, **98**, 99.8% | 1,400 | 64 to 81 | 100, 99.2, 100% |
-| Puts of 1 kB | 400 | 82 to 100 | 99.9, 100, **97**% | 800 | 100 | 100, 100, 100% |
-| Transfers with histories | 400 | 76 to 99.9 | 99.7, **94**, **98**% | 800 | 38 to 87 | **95**, 100, **91**% |
+| Transfers on one account | 800 | 83 to 86 | **96**, 100, 100% | 1,400 | 64 to 81 | 100, 100, 99.4% |
+| Puts of 1 kB | 400 | 82 to 100 | 100, 100, **87**% | 800 | 100 | 100, 100, 100% |
+| Transfers with histories | 400 | 76 to 99.9 | 99.9, 100, 99.0% | 800 | 38 to 87 | **84**, 100, **97**% |
 | CAS on one record | 800 | 100 | 100, 100, 100% | 2,200 | 100 | 100, 100, 100% |
-| Reads of one record | 3,200 | 100 | 100, 100, **95**% | 6,400 | 99.8 to 100 | 99.9, **77**, 100% |
+| Reads of one record | 3,200 | 100 | 99.3, **68**, 100% | 6,400 | 99.8 to 100 | 100, 100, 100% |
 
 **A jump from idle is still missed.** Five hundred devices make first contact at once, replies have no carriers yet, and the role may move twice in those seconds.
-From 2 to 6 s after a jump to 400 puts with no fibre, **5**, **52**, **83**% are in time, and from 8 to 12 s **94**, 100, 100%. For 800 transfers on the median arc it is **26**, **70**, **14**%, and then 100, 100, 99.7%.
+From 2 to 6 s after a jump to 400 puts with no fibre, **78**, **89**, **83**% are in time, and from 8 to 12 s 100, 100, 100%. For 800 transfers on the median arc it is **35**, **3**, **2**%, and then 100, **93**, **42**%.
 
-**Six liars,** at 280 transfers a second on the median arc: if they starve, 100, 100, **95**% in the first step and 100, 100, 100% in the second. If they swallow, 100, 100, **95**% and 100, 100, 100%. A fibre coordinator needs no shards there, so that is the cost of lying carriers of replies.
+**Six liars,** at 280 transfers a second on the median arc: if they starve, 99.2, **98**, 99.9% in the first step and 100, 100, 100% in the second. If they swallow, 99.2, **96**, 99.9% and 100, 100, 100%. A fibre coordinator needs no shards there, so that is the cost of lying carriers of replies.
 
 **Real processes,** one run each on four shared cores: 400 puts a second with no fibre were all answered, in 481 / 681 ms, where they had taken 620 / 900. The account's row is not confirmed: the study's scenario now has one arc, and two would need more cores.
+
+**Single cells swing.** The table is of 3df21c62. A build of 40 minutes before missed other seeds of the same rows: 98% for the account with no fibre, 94 and 98% for its histories, and 95 and 77% for reads.
+In the last of those the role stayed on a full cable line, though two voters had fibre. 9d1a9e54 does that on another seed. For reads with no fibre it passed four seeds of four, and these builds six runs of nine. That was not traced.

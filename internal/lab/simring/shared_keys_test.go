@@ -8,17 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // loadNearRig has four arcs of four voters, 6 ms apart, and one app with four clients.
-func loadNearRig(t *testing.T) *loadRig {
+func loadNearRig(t *testing.T) *loadRig { return seededNearRig(t, 1) }
+
+func seededNearRig(t *testing.T, seed uint64) *loadRig {
 	settings := wire.NarrowSettings
 	settings.Voters, settings.Standbys = 4, 0
 	return newLoadRig(t, simring.Config{
-		World: sim.Config{Seed: 1, Link: sim.Link{RTT: 6 * time.Millisecond}}, Peers: simring.Servers(8), Settings: settings, Arcs: 4,
+		World: sim.Config{Seed: seed, Link: sim.Link{RTT: 6 * time.Millisecond}}, Peers: simring.Servers(8), Settings: settings, Arcs: 4,
 	}, 1, 4)
 }
 
@@ -38,7 +41,18 @@ func (l *loadRig) loadReadsOf(perSecond float64, keys int, count func() int) loa
 
 func TestTransactionsOnTwelveListsRecoverFromAPause(t *testing.T) {
 	t.Parallel()
-	l := loadNearRig(t)
+	requireTwelveListsRecover(t, loadNearRig(t))
+}
+
+func TestContendedListsAlwaysRecoverFromAPause(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "TL1", "after the pause") { // any change of timing moves it to other seeds
+		return
+	}
+	requireTwelveListsRecover(t, seededNearRig(t, 16))
+}
+
+func requireTwelveListsRecover(t *testing.T, l *loadRig) {
 	few := func() int { return 2 + l.random.IntN(3) }
 	reads, writes := l.loadReadsOf(6, 12, few), loadStream{perSecond: 20, txn: func() (txn client.Txn) {
 		for _, key := range l.random.Perm(12)[:few()] {
