@@ -25,6 +25,9 @@ No run showed a lost write. One reply in run 3 was wrong, by a [bug that is now 
    So the step below has not passed, and by our own rule we should stay on it. There is time for one more run, and this release has no figure at full size, so we go up.
    How does the whole of `target.json` run on 40,000 peers, and is the table's cost now bounded there? It needs 250 hosts. Six more are started, so that those which lose most CPU in a trial of 10 s can be left out.
 
+9. Run 8 was overloaded from its warm-up on, and five hosts dropped off the network, so it was stopped after its storm. Was that the 40 s of warm-up and those hosts, or is this build worse at size than run 6's?
+   `target-280s`, as in run 6, runs on the same hosts without the eight that others could not reach.
+
 ## Every run
 
 Hosts are 8-core VMs with 1,500-byte packets, and 80 ms, 10 ms of jitter and 1% loss between any two. Tunnels take about one of the same cores, and speeds vary between hosts and runs. Each run had its own hosts, which first wrote once to 16 GiB of their memory. In all they took 760 core-hours.
