@@ -543,7 +543,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R230](R230-voters-split-across-terms.md) | voters that were split across terms never came together | fixed | `TestVotersThatAreSplitAcrossTermsComeTogether` |
 | [R231](R231-liars-that-say-overloaded.md) | three liars that said "overloaded" shut a busy client out | fixed | `TestLiarsThatSayOverloadedCannotKeepABusyClientFromTheOthers` |
 | [R232](R232-the-last-term.md) | a voter could go round its successors for ever | fixed | `TestAVoterThatShunsEverySuccessorGetsPastTheLastTerm` |
-| [R233](R233-one-megabit.md) | on slow uplinks, large writes depose one coordinator after another | **open** | `TestACoordinatorAsSlowAsTheOthersStays` |
+| [R233](R233-one-megabit.md) | on slow uplinks, large writes depose one coordinator after another | **open** | `TestAnArcOnSlowLinesWithDeepBuffersGetsOverABurst` |
 | [R240](R240-a-shorter-rival.md) | a holder gave up saved writes for a history that was shorter than its own | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesAShorterOne` |
 | [R241](R241-quick-liars-erase-the-past.md) | voters that answered first could erase an arc's past | fixed | `TestLiarsCannotMakeANewcomerForgetTheArcsPast` |
 | [R242](R242-fork-forgotten-in-a-crash.md) | a crash undid a halt at a fork | fixed | `TestACheckpointEndsNoHaltAtATrueFork` |
@@ -846,6 +846,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [TE4](TE4-a-line-spread-an-outage.md) | a shared line spread one arc's outage | fixed | `TestAnotherCallersLostArcFailsNoScriptOnSoundKeys` |
 | [TE5](TE5-a-brief-read-of-a-busy-key-failed.md) | `EXISTS` of a busy key and a quiet one failed | fixed |  |
 | [TE6](TE6-an-answered-write-was-resent-before-the-close-was-read.md) | an answered write of a pipeline was resent before the close was read | fixed | `TestAResentPipelineThatIsReadBeforeTheCloseRepeatsNoAnsweredWrite` |
+| [TL1](TL1-contended-writes-stay-slow.md) | contended writes can stay slow long after a pause | **open** | `TestTransactionsOnTwelveListsRecoverFromAPause` |
 | [TP1](TP1-a-delete-after-an-add.md) | a queued delete erased what another device had added | fixed | `TestADeleteAfterTheCopysOwnAddsClashesOnlyIfAnotherHasAddedToo` |
 | [TP2](TP2-a-read-went-on-after-its-retraction.md) | a read that had been taken back could still succeed | fixed | `TestAReadThatWasTakenBackIsOfOneInstant` |
 | [TQ1](TQ1-an-import-forgot-a-trim.md) | after an import, a statement did not say that its history had been trimmed | fixed, with a limit | `TestOfficersAndSparesFromTheCommandLineSurviveRestores` |
