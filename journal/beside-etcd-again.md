@@ -30,7 +30,7 @@ The seventh acts only once a block has been certified in under 10 ms, which home
 
 ## Small blocks
 
-A block costs each voter a certificate, a signature, a sync and two packets, or about 35 puts. With two in flight, a log of proposals showed runs such as 454, 65, 17, 13, 90, 0 and 405 transactions. On a local network the second saves no wait, since the first is waiting for processors.
+A block costs each voter a certificate, a signature, a sync and two packets, which we reckon at 35 puts. With two in flight, a log of proposals showed runs such as 454, 65, 17, 13, 90, 0 and 405 transactions. On a local network the second saves no wait, since the first is waiting for processors.
 We tried two rules on a 32-core EPYC, in three rounds. Other tenants took 50 to 180 s of CPU from most runs of the first round, and up to 22 s in the second.
 
 | A second | Puts | Transfers |
