@@ -2,6 +2,21 @@
 
 At 9d1a9e54 we had [1.66, 1.95 and 2.45 times](beside-etcd.md#before-and-after-in-turn) etcd's puts, transfers and gets, against goals of 2, 4 and 2. Peers keep 10 or 11 of their 12 cores busy, so puts needed a quarter less CPU and transfers half. No row of the profile was large, so we took many small ones.
 
+Transfers now pass twice etcd's rate. **Puts still miss it, and gets have slowed.**
+
+## Before and after, in turn
+
+`experiments/side-by-side/versus.sh ringcohort etcd` on one 32-core EPYC VM. Cells are requests a second and the p99 in ms. The first of each was a warm-up, and is not in the medians. No request failed.
+
+| | 9d1a9e54 | etcd beside it | 3df21c62 | etcd beside it |
+|---|---|---|---|---|
+| Puts | (32,328 / 854); 39,709 / 387; 36,694 / 407; 42,894 / 442 | (24,680 / 287); 23,036 / 326; 24,783 / 292; 25,297 / 280 | (42,691 / 415); 43,659 / 438; 45,503 / 452; 43,713 / 425 | (23,571 / 340); 23,942 / 306; 26,732 / 269; 27,605 / 267 |
+| Transfers | (6,980 / 320); 7,138 / 347; 6,784 / 358; 7,923 / 309 | (3,714 / 198); 3,238 / 214; 3,783 / 181; 3,933 / 175 | (8,041 / 300); 8,266 / 300; 9,146 / 265; 9,582 / 277 | (3,573 / 194); 3,362 / 212; 4,030 / 173; 3,750 / 200 |
+| Gets | (349,857 / 94); 291,743 / 125; 376,005 / 87; 370,308 / 91 | (129,113 / 262); 124,482 / 252; 124,479 / 256; 125,531 / 255 | (275,369 / 141); 306,639 / 155; 331,833 / 118; 328,722 / 119 | (120,556 / 262); 106,236 / 477; 135,119 / 241; 133,521 / 240 |
+
+The ratios of medians went from 1.60, 1.89 and 2.97 to **1.64, 2.44 and 2.46.** Our own puts rose by 10% and transfers by 28%, both beyond the earlier range. etcd's puts were 8% faster beside the later commit, so some of that tenth may be the machine's.
+Gets fell by 11%, and took 32 µs of CPU each in the quiet runs, not 28. We do not know which commit did that: one profile of each on the Xeon shows no new row. Other tenants took 13 s from the slowest gets of 9d1a9e54, 18 s from those of 3df21c62, and 27 s from etcd's.
+
 ## Each change alone
 
 Half of a ring's peers had the change, on five cores of a busy Xeon, and we compared the CPU of those that did not coordinate. That is good to about 3%. A change that peers cannot mix is judged by its share of `perf`'s samples.
@@ -53,6 +68,8 @@ On the same VM, with the last row's build, once. No request failed, and every ke
 |---|--:|--:|---|
 | Puts | 34,423 | 607 | 45.3, 40.0, 34.7, 36.4, 34.6, 30.8, 32.6, 31.8, 29.9, 28.1 |
 | Transfers | 8,505 | 322 | 8.9, 9.2, 8.1, 8.4, 8.3, 8.5, 7.2, 8.6, 9.3, 8.5 |
+
+Gets were held only on seven cores of the busy Xeon, at 3df21c62, where the clients are the limit: 49,570 a second with 8,192 in flight, a p99 of 659 ms and no failure.
 
 Transfers hold. **Puts fall by 38%,** as 20 million ids pile up. In `experiments/real-data/voter`, a put's share of the rules and the store grew from 9 µs to 16 by 18 million. A third of that was then compaction, and 5% lookups that the filter let through. The filter has since gone from three bits a key to five.
 
