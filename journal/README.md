@@ -200,6 +200,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The target, with carriers, entries and bounded queues](target-with-carriers.md)
 - [The target, on the way to 40,000 peers](target-at-full-size.md)
 - [Where the ring breaks](breaking-points.md)
+- [The first run of 40,000 peers](first-run-of-40000.md)
 - [The scenario that has it all](target.md)
 - [Timing first contacts on an old ring](timing-first-contacts.md)
 - [Timing each feature, and installing as a new user](timing-each-feature.md)
