@@ -31,7 +31,7 @@ The build was 0a2bb9a4, on [hosts like the target's](target-at-full-size.md#ever
   So a hot arc has too little slack to work off a backlog. An [earlier build](target-with-carriers.md) answered 99.91% with a p99 of 1,160 on 64 hosts; one run of each cannot tell builds from hosts. After the cut, the last failure came at 21 s.
 - **Twice and four times.** The three worst arcs' coordinators stalled for 17 to 77% of the time, and some filled their uplinks, while hosts had cores to spare. One coordinator's loop on a shared host carries about 1,000 requests a second of this mix.
   Each step is thus lower than the [simulated knees](headway.md), which have no cost of CPU.
-- **The hot record** was served at 93% of its edits in the calm. It failed in the storm, when its coordinator's host lost 46% of its CPU.
+- **The hot record** held in the calm, with 93% of the hot writes answered. It failed in the storm, when its coordinator's host lost 46% of its CPU.
 - **The hot account** never held. Its arc served about half as many requests as those of twice the load, so past its capacity it does not go on at capacity. Other arcs lost writes behind its locks.
 - **Wobbling budgets** bounced none of 663 copies, and both lulls settled, in 45 and 5 s. `serves` broke for 9 apps in arcs, and the five that the report lists began in the preload of 250 kB photos. It was not run on 40,000 peers.
 
