@@ -47,3 +47,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 Later: [the signer's word, the stop for rules 8, the beat and Redis resends](rules-8.md), whose scripts are kept. [The tests that changed with them](changed-tests-sixth.md) were reviewed too. So were [those that changed with carriers, entries and hash locks](changed-tests-seventh.md).
 Then [carriers, entries, new locks and the local copy](carriers-entries-and-locks.md), against [the list of promises](promises-list.md).
 Then [lying peers, statements, officers, tills and reservations](liars-officers-and-reservations.md), and [the tests that changed with them](changed-tests-eighth.md).
+Last came [the promises on the release's last commits](promises-release.md), and [the tests that changed before them](changed-tests-ninth.md).
