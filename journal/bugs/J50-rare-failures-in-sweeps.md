@@ -13,6 +13,7 @@
 | Sweep | Failure |
 |---|---|
 | Those three scenarios, in 144 runs from seed 990001 | `audit-members` 990032 breaks `settles`. Peer 17 joins at 16 s, and has a whole copy at 62 s, 2 s after the churn stops. The change at 85 s makes it a standby |
+| `audit-budgets`, in 24 runs from seed 930000, at df392712 | 930003 and 930008 break `settles` in the same way. None does at 9d1a9e54, so it may have become more common |
 | Three of the overlay's tests, on 38 seeds from 101 | On 114 and 129, a peer is still wrong about a newcomer 30 s after it joined among liars. On 116, one of 40 overloads raises a false alarm |
 
 **Cause.** None is traced. Peer 17 got no copy for 46 s, so its arrival may have been too old for the voters to give way to it, as in [R170](R170-slow-newcomer-has-no-vote.md).

@@ -38,3 +38,5 @@ None.
 | ringstress's `sorted_pages_are_true` | It still judged by the rule from before [TX2](../bugs/TX2-half-a-transfer-in-a-sorted-page.md), and so refused a true page that had gained a key. A page must now be all of one state, up to its limit or to where an earlier state's names ended it. That is stricter, and the three planted faults are still caught |
 | ringstress's `doubles` | **Weaker:** a peer that runs twice may log that it built a block which no voter may sign. Its twin can have a rival certified in its own term. Any other peer's such line still fails the trial |
 | Two planted removals | They name the code as it now reads |
+
+Someone else then read the first two. The page's keys now come from one state, and only that line of the doubled peers is excused.
