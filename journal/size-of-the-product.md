@@ -9,11 +9,11 @@ The features are counted by their files' names, so their few lines in shared fil
 
 | Lines | Version 0.5 | This release | Change |
 |---|--:|--:|--:|
-| All | 114,201 | 135,170 | +20,969 |
+| All | 114,201 | 135,177 | +20,976 |
 | Frozen rules | 4,068 | 10,344 | +6,276 |
 | Local copies, with their fronts | 0 | 3,096 | +3,096 |
 | Members, with officers, tills and statements | 5,060 | 7,136 | +2,076 |
-| **The rest, which the goal is for** | 105,073 | 114,594 | +9,521 |
+| **The rest, which the goal is for** | 105,073 | 114,601 | +9,528 |
 
 | Within the rest | Version 0.5 | This release | Change |
 |---|--:|--:|--:|
@@ -28,7 +28,7 @@ The features are counted by their files' names, so their few lines in shared fil
 | `pacemaker` | 1,545 | 1,966 | +421 |
 | `courier` | 3,564 | 3,973 | +409 |
 | `fanout` | 432 | 0 | -432 |
-| Other packages | 79,760 | 82,644 | +2,884 |
+| Other packages | 79,760 | 82,651 | +2,891 |
 
 ## What was tried
 
